@@ -8,7 +8,7 @@ Found by a model testing the fix for [handled errors](handled-error-undone.md).
 
 **Fix.** The compiler and the interpreter also accept `return refuse()`, nested blocks, and an `if` whose two branches both end so.
 
-**Still open.** The check is syntactic. It misses a `switch`, a helper that throws and a `.catch()` callback, and it takes any function named `refuse` for the runtime's.
+**Limit.** The check is syntactic, and now matters only for a `catch` that itself awaits; an outer one is [run](handled-error-undone.md). It misses a `switch`, a helper that throws and a `.catch()` callback, and it takes any function named `refuse` for the runtime's.
 
 **Cost.** None.
 

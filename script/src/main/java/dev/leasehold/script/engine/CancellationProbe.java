@@ -117,9 +117,7 @@ final class CancellationProbe {
   }
 
   private static void assumeSuccess(Step step, int operationIndex) {
-    step.release.promises.fulfill(
-        step.continuation.completeOperation(operationIndex).promise,
-        step.release.failures.createAssumedResult());
+    step.assumeSuccess(operationIndex);
     step.release.promises.runJobs();
   }
 

@@ -67,30 +67,58 @@ final class FailedSteps {
 
   /**
    * A cleanup that awaits ends the step before its error has reached the caller. The changes that
-   * led to the error are undone, unless the handler may recover and it is not a refusal.
+   * led to the error are undone, unless the handler recovers and it is not a refusal.
    */
   static void undoChangesBeforeSuspendedError(Step step) {
+    boolean mayRecover = step.continuation.cleanups.mayRecover();
+    if (undoSuspendedError(step, !mayRecover)
+        || !mayRecover
+        || (step.input instanceof StepInput.Rerun earlier && earlier.history().handlesErrors())) {
+      return;
+    }
+    // Only continuing the cleanups shows whether the handler recovers, and that needs a rerun too.
+    RecoveryCheck check = new RecoveryCheck(step);
+    step.recoveryCheck = check;
+    if (undoSuspendedError(step, true) && !check.hasFailed()) {
+      StepInput.Rerun undoing = requireNonNull(step.rerun);
+      step.rerun = repeatStep(step, undoing.failure(), undoing.history().withHandledErrors(StepInput.findSummary(step.input)));
+    }
+    step.recoveryCheck = null;
+  }
+
+  /** Returns whether it has undone {@code step}. */
+  private static boolean undoSuspendedError(Step step, boolean includesOrdinaryErrors) {
     for (CleanupTracker.SuspendedError error :
         step.release.realm.cleanups.listSuspendedErrors(step.release.promises::listSiblingErrors)) {
-      if (isFailure(step, error.value(), error.canRecover())) {
+      if (selectError(step, error.value(), includesOrdinaryErrors && !error.canRecover())) {
         unwindBranch(step, error.value(), error.segmentIds(), error.cleanupDepth());
-        return;
+        return true;
       }
     }
     List<TryTracker.FailedTry> failedTries =
         step.release.realm.cleanups.tries.listSuspendedTries().stream()
-            .filter(failed -> isFailure(step, failed.error(), failed.canRecover()))
+            .filter(failed -> selectError(step, failed.error(), includesOrdinaryErrors && !failed.canRecover()))
             .toList();
     if (!failedTries.isEmpty()) {
       step.rerun = skipTries(step, failedTries);
       step.undo();
     }
+    return !failedTries.isEmpty();
   }
 
-  /** {@code canRecover} concerns the cleanup that {@code error} has reached. */
-  private static boolean isFailure(Step step, Object error, boolean canRecover) {
-    return step.release.failures.isRefusal(error)
-        || !(canRecover || step.continuation.cleanups.mayRecover());
+  /** Returns whether the changes before {@code error} must be undone. */
+  private static boolean selectError(Step step, Object error, boolean includesOrdinaryError) {
+    if (step.recoveryCheck != null) {
+      step.recoveryCheck.addError(error);
+    }
+    return includesOrdinaryError || step.release.failures.isRefusal(error);
+  }
+
+  /** Returns a rerun that undoes no more than the input of {@code step} does. */
+  private static StepInput.Rerun repeatStep(Step step, Failure failure, RunHistory history) {
+    return step.input instanceof StepInput.Rerun previous
+        ? previous.withHistory(history)
+        : new StepInput.Rerun(step.input, failure, List.of(), Map.of(), null, Map.of(), null, history);
   }
 
   private static void unwindBranch(
@@ -125,16 +153,7 @@ final class FailedSteps {
     Failure failure = step.release.failures.toFailure(step, error, error);
     if (trace == null) {
       // Only a traced run shows whose changes they are.
-      step.rerun =
-          new StepInput.Rerun(
-              step.input,
-              failure,
-              List.of(),
-              Map.of(),
-              null,
-              Map.of(),
-              null,
-              step.getSamples().createHistory(null));
+      step.rerun = repeatStep(step, failure, step.getSamples().createHistory(null));
       step.undo();
     } else if (step.result != null
         || step.listNewOperations().stream()
@@ -262,9 +281,16 @@ final class FailedSteps {
             && step.getAllocatedBytes() <= maxAllocatedBytes;
         count++) {
       int nextIndex = continuation.operations.size();
-      step.skipOperation(indexes.remove());
+      if (step.recoveryCheck == null) {
+        step.skipOperation(indexes.remove());
+      } else {
+        step.recoveryCheck.completeOperation(indexes.remove(), tracker);
+      }
       step.release.promises.runJobs();
       IntStream.range(nextIndex, continuation.operations.size()).forEach(indexes::add);
+    }
+    if (step.recoveryCheck != null) {
+      step.recoveryCheck.recordOutcome();
     }
   }
 }

@@ -63,7 +63,7 @@ final class Failures {
             details));
   }
 
-  /** Returns the response of a call in a {@link CancellationProbe}. */
+  /** See {@link Step#assumeSuccess}. */
   Object createAssumedResult() {
     return Values.callFunction(createAssumedResult, Values.UNDEFINED);
   }

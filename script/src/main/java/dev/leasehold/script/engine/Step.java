@@ -107,6 +107,9 @@ final class Step implements StepTrace.Observer {
   /** What must replace this undone step after a replay, or null. See {@link FailedSteps}. */
   StepInput.@Nullable Rerun rerun;
 
+  /** Not null while {@link FailedSteps} checks whether the handler recovers. */
+  @Nullable RecoveryCheck recoveryCheck;
+
   /** A {@link CleanupFilter} if the step repeats or continues the cleanups of an undone one. */
   private @Nullable CleanupRecorder recorder;
 
@@ -466,6 +469,11 @@ final class Step implements StepTrace.Observer {
   /** Resolves an operation of this step to {@code undefined}. Its effect must not be applied. */
   void skipOperation(int index) {
     release.promises.fulfill(continuation.completeOperation(index).promise, Values.UNDEFINED);
+  }
+
+  /** Resolves an operation to an invented, truthy result. The step must be undone. */
+  void assumeSuccess(int index) {
+    release.promises.fulfill(continuation.completeOperation(index).promise, release.failures.createAssumedResult());
   }
 
   List<Continuation.Operation> listNewOperations() {

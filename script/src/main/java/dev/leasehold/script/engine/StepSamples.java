@@ -104,6 +104,6 @@ final class StepSamples {
 
   /** Includes this run, which must have ended. */
   RunHistory createHistory(@Nullable ChangeSummary summary) {
-    return new RunHistory(earlierRunCount + 1, samples, randomPositions, summary);
+    return new RunHistory(earlierRunCount + 1, samples, randomPositions, summary, false);
   }
 }

@@ -11,14 +11,22 @@ import org.jspecify.annotations.Nullable;
  * @param randomPositions by segment ID, the position of that segment's first random value
  * @param summary of the first run that led to an undoing; null if no {@code CompensationFilter}
  *     applies, as in format 3
+ * @param handlesErrors whether a run has shown that the handler continues after the errors whose
+ *     cleanups still await
  */
 public record RunHistory(
     int runCount,
     List<Sample> samples,
     Map<Long, Long> randomPositions,
-    @Nullable ChangeSummary summary) {
+    @Nullable ChangeSummary summary,
+    boolean handlesErrors) {
   /** Also stands for the history that format 3 did not log. */
-  public static final RunHistory EMPTY = new RunHistory(0, List.of(), Map.of(), null);
+  public static final RunHistory EMPTY = new RunHistory(0, List.of(), Map.of(), null, false);
+
+  /** Returns the history of a rerun that undoes only what {@code earlierSummary} describes. */
+  public RunHistory withHandledErrors(@Nullable ChangeSummary earlierSummary) {
+    return new RunHistory(runCount, samples, randomPositions, earlierSummary, true);
+  }
 
   /** A source of values that can differ between two runs with the same input and state. */
   public enum Source {

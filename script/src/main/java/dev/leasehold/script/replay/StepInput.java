@@ -59,6 +59,10 @@ public sealed interface StepInput {
       @Nullable FirstRun firstRun,
       RunHistory history)
       implements StepInput {
+    public Rerun withHistory(RunHistory newHistory) {
+      return new Rerun(input, failure, segmentIds, caughtValues, continuedError, skippedTries, firstRun, newHistory);
+    }
+
     /** Returns whether no script code receives {@code failure}, so that it must be reported. */
     public boolean isForDiscardedError() {
       return continuedError != null && continuedError.cleanupDepth() == ContinuedError.ALL_CLEANUPS;

@@ -80,6 +80,15 @@ class RefundTest {
     "refuseOrRethrow, 100",
     "returnRefusalOrRethrow, 100",
     "refuseOrRecover, 150",
+    "refuseInCallback, 100",
+    "rethrowThroughHelper, 100",
+    "rethrowInAwaitingCallback, 100",
+    "rethrowAfterFinallyOfSameTurn, 100",
+    "failBesideUnrelatedCatch, 100",
+    "recoverIfFallbackSucceeds, 150",
+    "recoverWithMethodOfResponse, 150",
+    "recoverAndFailInLaterTurn, 150",
+    "recoverInFirstTurn, 150",
     "failBranchesInOneTurn, 100",
     "timeOutAfterLosingRace, 101",
     "settleBranchesAfterFailure, 200"
@@ -185,10 +194,6 @@ class RefundTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "Changes before an ordinary error stay if a finally awaits while a catch that later fails could have recovered",
-      withExceptions = AssertionError.class)
   void undoesErrorThatCallbackTurnsIntoRefusal() {
     assertThat(runCase("refuseInCallback", "balance").call("getTotal")).isEqualTo("100");
   }

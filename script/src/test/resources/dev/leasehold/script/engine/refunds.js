@@ -82,6 +82,9 @@ async function refundUnless(ctx, add, deliver) {
     if (!isDone) add(30);
   }
 }
+function rethrowError(error) {
+  throw error;
+}
 const invalidateState = (ctx) => void (ctx.state.invalid = NaN);
 
 async function* listAmounts(ctx) {
@@ -331,6 +334,29 @@ const CASES = {
       return Promise.all([1, 2, 3].map(() => response.then(() => refuse("no", add(100)))));
     }),
   refuseInCallback: (ctx, add) => lootAndThrow(ctx, add).catch(() => refuse("no")),
+  async rethrowThroughHelper(ctx, add) {
+    try {
+      await lootAndThrow(ctx, add);
+    } catch (error) {
+      rethrowError(error);
+    }
+  },
+  rethrowInAwaitingCallback: (ctx, add) => lootAndThrow(ctx, add).catch((error) => wait(ctx).then(() => rethrowError(error))),
+  rethrowAfterFinallyOfSameTurn: (ctx, add) => runWithLock(ctx, () => add(50).quest.progress).catch(rethrowError),
+  failBesideUnrelatedCatch: (ctx, add) => Promise.all([lootAndThrow(ctx, add), sleep(ctx).catch(() => {})]),
+  recoverIfFallbackSucceeds: (ctx, add) => lootAndThrow(ctx, add).catch(async () => (await wait(ctx)) || refuse("no")),
+  recoverWithMethodOfResponse: (ctx, add) => lootAndThrow(ctx, add).catch(async () => (await ctx.call("echo/1", "echo", { name: "a" })).name.trim()),
+  recoverAndFailInLaterTurn: (ctx, add) => CASES.catchCallbackAfterFinally(ctx, add).then(() => failLater(ctx)),
+  recoverInFirstTurn(ctx, add) {
+    const loot = async () => {
+      try {
+        return add(50).quest.progress;
+      } finally {
+        await wait(ctx);
+      }
+    };
+    return loot().catch(() => {});
+  },
   async refuseInAsyncLoop(ctx, add) {
     for await (const amount of readAmounts(ctx)) refuse("no", add(amount));
   },
