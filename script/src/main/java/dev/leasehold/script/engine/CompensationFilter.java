@@ -272,8 +272,12 @@ final class CompensationFilter {
 
   /** Returns the absolute values of the numbers in the arguments, except 0. */
   static Set<Double> listNumbers(Message message) {
+    return listNumbers(message.arguments());
+  }
+
+  static Set<Double> listNumbers(String json) {
     return JSON_NUMBER
-        .matcher(message.arguments())
+        .matcher(json)
         .results()
         .map(match -> Double.valueOf(match.group(1)))
         .filter(number -> number != 0)

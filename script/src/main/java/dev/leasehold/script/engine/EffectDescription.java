@@ -31,6 +31,8 @@ record EffectDescription(
   private static final Set<String> MESSAGE_KINDS =
       Set.of("call", "callService", "create", "exchange", "publish", "send", "setTimer");
 
+  private static final Set<String> REQUEST_KINDS = Set.of("call", "callService", "create", "exchange");
+
   /** Applies {@code effect} to a recording host, so that other steps need no descriptions. */
   static EffectDescription describeEffect(Consumer<ScriptHost> effect) {
     StringJoiner target = new StringJoiner(" ");
@@ -105,6 +107,10 @@ record EffectDescription(
     return MESSAGE_KINDS.contains(method)
         ? new ChangeSummary.Message(origin, truncateText(target), truncateText(arguments))
         : null;
+  }
+
+  static boolean expectsResponse(ChangeSummary.Message message) {
+    return REQUEST_KINDS.stream().anyMatch(message.target()::startsWith);
   }
 
   private static String truncateText(String text) {

@@ -65,6 +65,10 @@ final class SavedAmounts implements AmountVisitor {
     return -1;
   }
 
+  boolean hasPayment() {
+    return entries.stream().anyMatch(entry -> entry.sum < 0);
+  }
+
   /** Returns whether adding {@code difference} to {@code target} cancels its saved changes. */
   boolean isReversal(Target target, double difference) {
     int index = findIndex(target.nodeId(), target.key());

@@ -242,14 +242,21 @@ final class Step implements StepTrace.Observer {
     return StepInput.getOriginal(input) instanceof StepInput.Start;
   }
 
-  /** A cleanup of a step that is undone as a whole may have compensated for an earlier step. */
+  /** A step that is undone as a whole may have compensated for an earlier step. */
   private void reportUndoneCleanups() {
     ChangeTracker tracker = hostAccess.tracker;
-    if (tracker != null
-        && (tracker.hasRunCleanup()
-            || (continuation.compensations != null && isHandlerFinished()))) {
+    if (tracker == null) {
+      return;
+    }
+    boolean hasCleanups = tracker.hasRunCleanup() || (continuation.compensations != null && isHandlerFinished());
+    if (hasCleanups || continuation.savedAmounts.hasPayment() || !UndoneCredits.findLostResponse(this).isEmpty()) {
       report = null;
-      new CompensationFilter(this, summarizeChanges()).reportLostChanges();
+      CompensationFilter filter = new CompensationFilter(this, summarizeChanges());
+      if (hasCleanups) {
+        filter.reportLostChanges();
+      }
+      UndoneCredits.reportResponseCredits(this, filter.compensations);
+      UndoneCredits.reportRefunds(this, filter.compensations);
       unhandledFailure = CleanupFilter.mergeReport(getReport().toFailure(), unhandledFailure);
     }
   }
@@ -812,13 +819,24 @@ final class Step implements StepTrace.Observer {
 
   private void recordSavedAmounts() {
     SavedAmounts savedAmounts = continuation.savedAmounts;
+    CompensationFilter filter = hostAccess.compensationFilter;
     if (input instanceof StepInput.Cancel cancel && cancel.stage() == Stage.ASSUMED) {
       savedAmounts.reportRefunds(this);
-    } else if (isHandlerFinished()) {
+    } else if (isHandlerFinished() && filter == null) {
       return;
     }
     hostAccess.visitBalanceChanges(savedAmounts);
     transaction.visitAmounts(savedAmounts);
+    if (filter != null && !hostAccess.isReplay()) {
+      boolean isReplacement = StepInput.findSummary(input) != null;
+      if (isReplacement) {
+        UndoneCredits.reportResponseCredits(this, filter.compensations);
+      }
+      // Until the reply, a cleanup may still refund.
+      if (failure != null || result != null || (hadReplied && isReplacement)) {
+        UndoneCredits.reportRefunds(this, filter.compensations);
+      }
+    }
   }
 
   private void filterWrites() {

@@ -50,6 +50,9 @@ class RefundTest {
   @ParameterizedTest(name = "{0}")
   @CsvSource({
     "payInSameTurn, 100",
+    "refuseAfterFeeAndPrize, 70",
+    "refuseAfterReadingAmount, 100",
+    "refundInCleanupAfterEqualPrize, 100",
     "refundInIteratorReturn, 100",
     "refundInAwaitingIteratorReturn, 100",
     "refundInIteratorReturnAfterBreak, 100",
@@ -117,6 +120,13 @@ class RefundTest {
     "refundAfterRecovery, 130, saved",
     "refundUnderLockAfterChange, 70, undone",
     "refundInUndoneTurn, 70, undone",
+    "refundOutsideCleanup, 70, undone",
+    "refundOutsideCleanupUnderLock, 70, undone",
+    "refundOutsideCleanupByMessage, 70, undone: send",
+    "creditResponseAndThrow, 100, undone",
+    "creditResponseAndThrowUnderLock, 100, undone",
+    "refuseBesideDelivery, 70, undone: call shop/1",
+    "refuseBesideDeliveryInFinally, 70, undone: call shop/1",
     "refundBeforeOtherError, 70, undone",
     "refundUnderUndoneFlag, 70, undone",
     "refundUnderStateFlag, 70, withheld",
@@ -172,10 +182,12 @@ class RefundTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "A throw undoes a refund outside catch and finally like any change, with no dead letter",
-      withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "A refusal undoes a credit of what a call has taken, with no dead letter", withExceptions = AssertionError.class)
+  void reportsCreditThatRefusalUndoes() {
+    assertThat(runCase("creditResponseAndRefuse", "balance").listAmbiguousCleanups()).isNotEmpty();
+  }
+
+  @Test
   void reportsUndoneRefundOutsideCleanup() {
     assertThat(runCase("refundOutsideCleanup", "balance").listAmbiguousCleanups()).isNotEmpty();
   }

@@ -488,6 +488,30 @@ const CASES = {
     add(30);
     refuse("no");
   },
+  refundOutsideCleanupUnderLock: (ctx, add) => runWithLock(ctx, () => CASES.refundOutsideCleanup(ctx, add)),
+  refundOutsideCleanupByMessage: (ctx, add) => CASES.refundOutsideCleanup(ctx, (amount) => (amount < 0 ? add(amount) : ctx.send("bank/1", "refund", { amount }))),
+  async creditResponseAndThrow(ctx, add) {
+    const { coinCount } = await ctx.call("chest/1", "takeCoins", { coinCount: 50 });
+    add(coinCount);
+    throw new TypeError("no quest");
+  },
+  creditResponseAndRefuse: (ctx, add) => ctx.call("chest/1", "takeCoins", { coinCount: 50 }).then(({ coinCount }) => refuse("no", add(coinCount))),
+  creditResponseAndThrowUnderLock: (ctx, add) => runWithLock(ctx, () => CASES.creditResponseAndThrow(ctx, add)),
+  refuseBesideDelivery(ctx, add) {
+    const response = wait(ctx);
+    add(-30);
+    return Promise.all([
+      runWithCatch(() => response.then(() => ctx.call("shop/1", "deliver")), () => add(30)),
+      response.then(() => refuse("no")),
+    ]);
+  },
+  refuseBesideDeliveryInFinally: (ctx, add) => runCounted(ctx, () => CASES.refuseBesideDelivery(ctx, add)),
+  refuseAfterFeeAndPrize: (ctx, add) => claimAndRefuse(ctx, add, add(-30)),
+  async refuseAfterReadingAmount(ctx, add) {
+    const { reward } = await ctx.call("quest/1", "getReward", { reward: 50 });
+    refuse("no", add(reward));
+  },
+  refundInCleanupAfterEqualPrize: (ctx, add) => runWithCatch(() => CASES.refundOutsideCleanup(ctx, add), () => wait(ctx).then(() => add(30))),
   async failAfterLosingRace(ctx, add) {
     await Promise.race([sleep(ctx), claimAndRefuse(ctx, add)]);
     await wait(ctx);

@@ -1,0 +1,19 @@
+# A throw silently undid a refund or a credit
+
+Found by models testing scripts.
+
+**Symptom.** Three programs lost gold without a dead letter: `burn(30); await x; mint(30); refuse()`; `coins += await takeCoins()` before a `TypeError`; and two branches of `Promise.all`
+that await one promise, of which one refuses while the other has paid, calls the shop, and would refund in a `catch`.
+
+**Cause.** A throw undoes its whole turn, as promised, but only the changes of cleanups were reported. An undone call never settles, so the `catch` around it never runs.
+
+**Fix.** `UndoneCredits` reports an undone increase or message that equals a payment in `SavedAmounts`, an undone call of a handler that keeps a payment, and an undone increase that equals a number
+in the response. Refunds are checked at the reply, when the cleanups have had their turn. Saving these changes would break the promise that a throw undoes them. Rejecting the undone call
+would run a `catch` that can also enclose a delivery which has succeeded.
+
+**Cost.** A refused prize that equals the entry fee gets a dead letter. These letters cannot be retried.
+
+**Still open.** A partial refund, and a credit before a refusal, stay unreported. `burn(30); await x; mint(20); refuse()` is also a correct program that refuses a prize, and
+`mint(await call()); refuse()` is correct if the call only reads. Reporting them would let a player cause a dead letter with each refused call.
+
+**Tests.** `RefundTest`: `reportsUndoneRefundOutsideCleanup`, the cases from `refundOutsideCleanup` to `refuseBesideDeliveryInFinally`, and the expected failure `reportsCreditThatRefusalUndoes`.
