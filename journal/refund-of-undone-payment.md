@@ -53,3 +53,7 @@ one that paid, a due refund that a second failure of the same handler lost, and 
 
 A model testing the fix found that it saw only the length of an array. `stacks[0] -= 30; pot += 30` had half of its reversal withheld, which created gold where 0.3.0 had not.
 Numbers in arrays are now amounts too. For values that are no amounts, such as texts and new records, a location that both the failed code and a cleanup wrote is reported if the two runs leave different values.
+
+A text is now withheld if the undoing has already given it the value with which the first run ended. That is compared before the first run continues with invented responses, which also ends a needless
+dead letter for `finally { status = "closing"; await x; status = "idle" }`. The other forms stay saved and reported. After an `await`, a different text can come from the real response.
+`push({ amount: 30 })` after an undone `push({ amount: -30 })` is the same sequence of writes as two log entries, of which the cleanup's must be saved, and likewise for a new record.

@@ -12,7 +12,9 @@ Timers and tick settings are not retried, because their earlier values are not r
 
 **Cost.** An operator repairs more objects by other means, also where the refund was due. A hook tracks no sums, so its letters cannot be retried.
 
-**Still open.** An undone payment that is no number, such as a text or a deleted key, looks like the flag that the retry exists for. If only the rerun refunds it, a retry applies that refund.
+A text, record or array that only the undone code wrote in the first run was missed at first; a withheld write of it is not retried either.
+
+**Still open.** An undone payment that is no number, and whose refund goes to another location, is the same sequence of writes as the flag that the retry exists for. If an operator retries it, the refund is applied.
 The same holds for a payment that increases a debt, if the refund names another amount or none.
 
-**Tests.** `RefundTest.offersRetryOnlyIfChangesMayBeDueAsListed`, `offersNoRetryOfReversalInLaterTurnOrInText`, and the expected failure `offersNoRetryOfUndonePaymentInTextUnderFlag`.
+**Tests.** `RefundTest.offersRetryOnlyIfChangesMayBeDueAsListed`, `offersNoRetryOfReversalInLaterTurnOrInText`, and `offersNoRetryOfUndonePaymentInTextUnderFlag`.

@@ -75,6 +75,10 @@ final class ChangeTracker implements WriteListener {
     private boolean hasOpaqueWrite;
 
     private @Nullable Integer valueHash;
+    private @Nullable Integer stepValueHash;
+
+    /** The value that the latest sequence of writes by cleanups has replaced, or null. */
+    @Nullable Object valueBeforeCleanup;
 
     boolean hasCleanupWrite;
 
@@ -331,6 +335,11 @@ final class ChangeTracker implements WriteListener {
   private void recordWrite(Entry entry, @Nullable Object value, int depth) {
     Object previous = entry.value;
     entry.value = value;
+    if (!origin.isCleanup()) {
+      entry.valueBeforeCleanup = null;
+    } else if (entry.latestOrigin == null || !entry.latestOrigin.isCleanup()) {
+      entry.valueBeforeCleanup = previous;
+    }
     entry.latestOrigin = origin;
     if (previous instanceof Node replaced
         && value instanceof Node copy
@@ -426,6 +435,20 @@ final class ChangeTracker implements WriteListener {
         .forEach(entry -> entry.valueHash = hashValue(entry));
   }
 
+  /** Like {@link #hashConflicts}, but precedes the continuation of the waiting cleanups. */
+  void hashStepValues() {
+    collectWrites();
+    entries.values().stream().filter(ChangeTracker::isConflict).forEach(entry -> entry.stepValueHash = hashValue(entry));
+  }
+
+  /** Returns null unless cleanups have replaced a text. */
+  @Nullable Integer hashTextBeforeCleanup(Entry entry) {
+    Object value = entry.valueBeforeCleanup;
+    return value != null && normalizeValue(value) instanceof String
+        ? step.release.hashValues(List.of(step.continuation.views.toScriptValue(value)))
+        : null;
+  }
+
   private static boolean isConflict(Entry entry) {
     return entry.hasOpaqueWrite && entry.ordinaryWriteCount > 0 && !isOrdinary(entry.latestOrigin);
   }
@@ -455,7 +478,7 @@ final class ChangeTracker implements WriteListener {
         cleanupTargets.add(entry.target);
       }
       if (isConflict(entry)) {
-        conflicts.add(new Conflict(entry.target, entry.ordinaryWriteCount, entry.valueHash));
+        conflicts.add(new Conflict(entry.target, entry.ordinaryWriteCount, entry.valueHash, entry.stepValueHash));
       }
       for (boolean isIncrease : new boolean[] {true, false}) {
         Sums sums = entry.getSums(isIncrease);

@@ -209,6 +209,11 @@ final class CleanupFilter extends CleanupRecorder {
                 && write.elements.stream().map(this::hashValue).allMatch(valueHashes::contains)
             : write.value instanceof Number || valueHashes.contains(valueHash);
     if (allowed.isEmpty() || !isAllowed) {
+      CompensationFilter filter = step.hostAccess.compensationFilter;
+      if (filter != null && allowed.isEmpty() && !limits.getChanges(hashFinalLocation(location)).isEmpty()) {
+        // Only the undone code wrote this location in the first run, so the write may reverse that.
+        filter.compensations.mayHaveUndonePayment = true;
+      }
       reportWrite(Outcome.WITHHELD, location, write, write.increment);
       step.restoreValue(location, write.originalValue);
       return;

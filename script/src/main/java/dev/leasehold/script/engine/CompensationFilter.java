@@ -337,15 +337,8 @@ final class CompensationFilter {
           && entry.location != null
           && restoredLocations.contains(entry.location)) {
         compensations.mayHaveUndonePayment = true;
-      } else if (conflict != null
-          && runsCleanups
-          && entry.location != null
-          && (conflict.valueHash() == null
-              || !conflict.valueHash().equals(tracker.hashValue(entry)))) {
-        // The cleanup's result depends on the undone write, which it may have meant to reverse.
-        step.getReport().addAssignment(Outcome.SAVED, entry.location, null);
-        compensations.conflicts.remove(entry.target);
-        compensations.isBalanced = false;
+      } else if (conflict != null && runsCleanups && entry.location != null) {
+        checkConflict(tracker, entry, conflict);
       }
     }
     if (!compensations.isBalanced) {
@@ -353,6 +346,29 @@ final class CompensationFilter {
     }
     compensations.hasReportedSavedChange |= step.getReport().hasFinding(Outcome.SAVED);
     compensations.hasReportedWithheldChange |= step.getReport().hasFinding(Outcome.WITHHELD);
+  }
+
+  private void checkConflict(ChangeTracker tracker, ChangeTracker.Entry entry, Conflict conflict) {
+    Location location = requireNonNull(entry.location);
+    Integer expectedHash = summary != null ? conflict.stepValueHash() : conflict.valueHash();
+    boolean isExpected = expectedHash != null && expectedHash.equals(tracker.hashValue(entry));
+    if (isExpected && summary == null) {
+      return;
+    }
+    compensations.conflicts.remove(entry.target);
+    if (isExpected) {
+      return;
+    }
+    if (summary != null && expectedHash != null && expectedHash.equals(tracker.hashTextBeforeCleanup(entry))) {
+      // The undoing has already produced the result that the cleanup had in the first run.
+      step.getReport().addAssignment(Outcome.MATCHED, location, entry.valueBeforeCleanup);
+      step.restoreValue(location, entry.valueBeforeCleanup);
+      compensations.mayHaveUndonePayment = true;
+    } else {
+      // The cleanup's result depends on the undone write, which it may have meant to reverse.
+      step.getReport().addAssignment(Outcome.SAVED, location, null);
+      compensations.isBalanced = false;
+    }
   }
 
   /** Reports each saved amount that may compensate for an undone change of another target. */

@@ -257,6 +257,7 @@ final class FailedSteps {
   private static RunHistory createHistory(Step step) {
     ChangeTracker tracker = step.hostAccess.tracker;
     if (tracker != null) {
+      tracker.hashStepValues();
       continueCleanups(step, tracker);
       tracker.stopTracking();
       tracker.hashConflicts();

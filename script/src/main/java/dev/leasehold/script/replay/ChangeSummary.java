@@ -83,8 +83,9 @@ public record ChangeSummary(
    * A target that was written both inside and outside cleanups, and not only by amounts.
    *
    * @param valueHash of its final value; null if that is unknown
+   * @param stepValueHash of its value before the waiting cleanups were continued, or null
    */
-  public record Conflict(Target target, int ordinaryWriteCount, @Nullable Integer valueHash) {}
+  public record Conflict(Target target, int ordinaryWriteCount, @Nullable Integer valueHash, @Nullable Integer stepValueHash) {}
 
   /** An effect that makes other code run. Long texts are truncated. */
   public record Message(Origin origin, String target, String arguments) {

@@ -50,6 +50,7 @@ class RefundTest {
   @ParameterizedTest(name = "{0}")
   @CsvSource({
     "payInSameTurn, 100",
+    "setStatusBeforeAndAfterWait, 100",
     "refuseAfterFeeAndPrize, 70",
     "refuseAfterReadingAmount, 100",
     "refundInCleanupAfterEqualPrize, 100",
@@ -146,7 +147,7 @@ class RefundTest {
   }
 
   @ParameterizedTest(name = "{0}")
-  @CsvSource({"copiedElement", "mappedArray", "appendedEntry", "defaultValue", "newRecord", "text"})
+  @CsvSource({"copiedElement", "mappedArray", "appendedEntry", "defaultValue", "newRecord"})
   void reportsRefundThatIsNoPlainAmount(String account) {
     for (String name : List.of("payInSameTurn", "refundInNextTurn", "payAfterSleep")) {
       assertThat(runCase(name, account).listAmbiguousCleanups())
@@ -193,11 +194,20 @@ class RefundTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The refund of an undone payment in a text or new record is saved, and only reported",
-      withExceptions = AssertionError.class)
   void withholdsRefundThatIsNoPlainAmount() {
     assertThat(runCase("payInSameTurn", "text").call("getTotal")).isEqualTo("100");
+    assertThat(runCase("payAfterSleep", "text").call("getTotal")).isEqualTo("100");
+  }
+
+  @Test
+  void reportsRefundInTextInLaterTurn() {
+    assertThat(runCase("refundInNextTurn", "text").listAmbiguousCleanups()).last().asString().contains("saved: state.text");
+  }
+
+  @Test
+  @ExpectedToFail(value = "The refund of an undone payment in a new record is saved, and only reported", withExceptions = AssertionError.class)
+  void withholdsRefundInNewRecord() {
+    assertThat(runCase("payInSameTurn", "newRecord").call("getTotal")).isEqualTo("100");
   }
 
   @Test
@@ -234,13 +244,10 @@ class RefundTest {
     assertThat(runCase("payAfterCall", "text").unhandledFailures.getLast().details()).isNull();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A retry refunds an undone payment in a text if an undone flag caused the refund",
-      withExceptions = AssertionError.class)
-  void offersNoRetryOfUndonePaymentInTextUnderFlag() {
-    assertThat(
-            runCase("refundUndonePaymentUnderFlag", "text").unhandledFailures.getLast().details())
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({"text", "newRecord", "appendedEntry", "copiedElement", "mappedArray"})
+  void offersNoRetryOfUndonePaymentInTextUnderFlag(String account) {
+    assertThat(runCase("refundUndonePaymentUnderFlag", account).unhandledFailures.getLast().details())
         .isNull();
   }
 

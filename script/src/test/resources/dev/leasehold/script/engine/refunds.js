@@ -481,6 +481,16 @@ const CASES = {
       if (!(error instanceof TypeError)) return refuse("no");
     }
   },
+  async setStatusBeforeAndAfterWait(ctx) {
+    try {
+      ctx.state.text = "busy";
+      refuse("no");
+    } finally {
+      ctx.state.text = "closing";
+      await wait(ctx);
+      ctx.state.text = "0";
+    }
+  },
   addOne: (ctx, add) => add(1),
   async refundOutsideCleanup(ctx, add) {
     add(-30);
