@@ -10,6 +10,7 @@ as one with an open `finally`.
 
 **Cost.** An aborted turn of such a handler reloads its object. Past 1 MiB, the letter only counts the further errors.
 
-**Open.** A handler that is cancelled while its object is quarantined reports none: only a replay finds them, and no script may run then.
+A handler that was cancelled in quarantine still reported none, because only a replay found them. A turn that changes them now logs their messages, up to 2,048 characters and without
+details, since reading those could run script code that a replay would not repeat. Turns that 0.3.0 logged have none.
 
 **Test.** `UnhandledRejectionsTest`.

@@ -1,5 +1,8 @@
 package dev.leasehold.script.engine;
 
+import java.util.StringJoiner;
+import dev.leasehold.script.graal.Promises;
+import dev.leasehold.script.graal.ScriptErrors;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.object.ObjectReply.Failure;
@@ -15,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The part of a {@link Handler} that exists only in a JavaScript context. Replay rebuilds it. */
 final class Continuation {
+  private static final int MAX_REJECTIONS_LENGTH = 2048;
+
   final GraalRelease release;
   final ViewTable views;
   final Cleanup.Counts cleanups = new Cleanup.Counts();
@@ -93,6 +98,24 @@ final class Continuation {
 
   @Nullable Operation findOperation(int index) {
     return index >= 0 && index < operations.size() ? operations.get(index) : null;
+  }
+
+  /** Lists the messages of the first rejections that are still unhandled. Runs no script code. */
+  String describeRejections() {
+    if (unhandledRejections.isEmpty()) {
+      return "";
+    }
+    StringJoiner messages = new StringJoiner("\n");
+    int index = 0;
+    for (; index < unhandledRejections.size() && messages.length() <= MAX_REJECTIONS_LENGTH; index++) {
+      Object promise = unhandledRejections.get(index);
+      if (!Promises.isHandled(promise)) {
+        messages.add(ScriptErrors.peekMessage(Promises.findRejectionReason(promise)));
+      }
+    }
+    unhandledRejections.subList(0, index).removeIf(Promises::isHandled);
+    String text = messages.toString();
+    return text.length() > MAX_REJECTIONS_LENGTH ? text.substring(0, MAX_REJECTIONS_LENGTH) + "..." : text;
   }
 
   /** Lists the script values from which all others of the handler can be reached. */

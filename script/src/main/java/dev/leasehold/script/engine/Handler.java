@@ -45,6 +45,9 @@ final class Handler {
 
   private @Nullable Failure stopReason;
 
+  /** See {@link Observation.Rejections}. */
+  String rejectionMessages = "";
+
   Handler(int releaseNumber, Invocation invocation) {
     this.releaseNumber = releaseNumber;
     this.invocation = invocation;
@@ -59,6 +62,10 @@ final class Handler {
         step.changes().length
             + (input instanceof StepInput.Resolve resolve ? resolve.result().length : 0L);
     for (Observation observation : step.observations()) {
+      if (observation instanceof Observation.Rejections rejections) {
+        rejectionMessages = rejections.messages();
+        replayBytes += rejectionMessages.length();
+      }
       replayBytes +=
           observation instanceof Observation.Ids ids
               ? ids.values().stream().mapToLong(String::length).sum()

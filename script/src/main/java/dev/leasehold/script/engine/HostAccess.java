@@ -134,7 +134,7 @@ final class HostAccess {
     return observations.get(replayedCount++);
   }
 
-  private Observation recordObservation(Observation observation) {
+  Observation recordObservation(Observation observation) {
     if (observations.isEmpty()) {
       observations = new ArrayList<>(4);
     }

@@ -602,7 +602,8 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
 
   private StepResult finishHandler(Handler handler, @Nullable Failure failure) {
     removeHandler(handler);
-    return new StepResult(handler.id, handler.attachment, null, failure, true, false, null);
+    Failure rejections = handler.rejectionMessages.isEmpty() ? null : Failure.createScriptError(handler.rejectionMessages);
+    return new StepResult(handler.id, handler.attachment, null, failure, true, false, rejections);
   }
 
   private void removeHandler(Handler handler) {

@@ -1,5 +1,6 @@
 package dev.leasehold.script.engine;
 
+import dev.leasehold.script.replay.Observation;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.asset.Legs;
@@ -804,6 +805,12 @@ final class Step implements StepTrace.Observer {
     changes = transaction.prepare(new StateImporter(continuation.views));
     checkMemory(tree.estimateHeapBytes() - originalHeapBytes);
     checkMigrationResults();
+    if (!hostAccess.isReplay() && !isHandlerFinished()) {
+      String messages = continuation.describeRejections();
+      if (!messages.equals(handler.rejectionMessages)) {
+        hostAccess.recordObservation(new Observation.Rejections(messages));
+      }
+    }
     if (release.realm.hasMutableModules()
         && !isHandlerFinished()
         && handler.id >= 0

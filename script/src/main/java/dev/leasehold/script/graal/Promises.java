@@ -146,7 +146,7 @@ public final class Promises {
   }
 
   /** Returns null unless {@code value} is a rejected promise. Does not mark it as handled. */
-  static @Nullable Object findRejectionReason(@Nullable Object value) {
+  public static @Nullable Object findRejectionReason(@Nullable Object value) {
     return value != null && isRejected(value) ? ((JSPromiseObject) value).getPromiseResult() : null;
   }
 

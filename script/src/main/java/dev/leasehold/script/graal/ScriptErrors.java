@@ -43,6 +43,13 @@ public final class ScriptErrors {
             + realm.sources.describeRemedy(frames.getFirst().file);
   }
 
+  /** Describes {@code thrown} without running a getter or other script code. Never empty. */
+  public static String peekMessage(@Nullable Object thrown) {
+    Object message = thrown instanceof JSObject error ? JSDynamicObject.getOrNull(error, JSError.MESSAGE) : thrown;
+    String text = message == null ? null : Values.asString(message);
+    return text == null || text.isEmpty() ? "An error without a message" : text;
+  }
+
   /** Returns the thrown script value, or null if {@code exception} did not come from a script. */
   public static @Nullable Object getThrownValue(Throwable exception) {
     return exception instanceof GraalJSException scriptException

@@ -55,6 +55,7 @@ public final class LogEntryCodec {
   private static final int IDS = 1;
   private static final int INVALID_ARGUMENT = 2;
   private static final int CHECKSUM = 3;
+  private static final int REJECTIONS = 4;
 
   private LogEntryCodec() {}
 
@@ -329,6 +330,9 @@ public final class LogEntryCodec {
     } else if (observation instanceof Observation.Checksum checksum) {
       writeHeader(output, CHECKSUM, checksum.layout());
       output.writeInt(checksum.value());
+    } else if (observation instanceof Observation.Rejections rejections) {
+      output.writeByte(REJECTIONS);
+      output.writeString(rejections.messages());
     } else if (observation instanceof Observation.Ids ids) {
       writeHeader(output, IDS, ids.values().size());
       ids.values().forEach(output::writeString);
@@ -349,6 +353,7 @@ public final class LogEntryCodec {
                 new Observation.Ids(
                     Stream.generate(input::readString).limit(input.readLength()).toList());
             case CHECKSUM -> new Observation.Checksum(input.readInt(), input.readInt());
+            case REJECTIONS -> new Observation.Rejections(input.readString());
             case INVALID_ARGUMENT -> new Observation.InvalidArgument(input.readString());
             default -> throw new DecodingException("Unknown observation type " + type);
           };

@@ -13,6 +13,12 @@ public sealed interface Observation {
    */
   record Checksum(int layout, int value) implements Observation {}
 
+  /**
+   * Describes the handler's unhandled rejections from this step on, for a cancellation that can run
+   * no script. Empty if there are none. Replay does not read it.
+   */
+  record Rejections(String messages) implements Observation {}
+
   /** The host refused the script's arguments. */
   record InvalidArgument(String message) implements Observation {}
 }

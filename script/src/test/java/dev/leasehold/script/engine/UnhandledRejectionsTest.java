@@ -8,7 +8,6 @@ import dev.leasehold.script.LoadedRelease;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A handler reports each of its unhandled rejections, however it ends. */
 class UnhandledRejectionsTest {
@@ -27,6 +26,11 @@ class UnhandledRejectionsTest {
               async beforeReply(ctx) {
                 rejectThree(ctx);
                 await ctx.sleep(1);
+              },
+              async handleLater(ctx) {
+                const rejected = Promise.reject(new Error("handled"));
+                await ctx.sleep(1);
+                await rejected.catch(() => ctx.sleep(1));
               },
               async beforeInvalidState(ctx) {
                 rejectThree(ctx);
@@ -65,10 +69,6 @@ class UnhandledRejectionsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "A handler that is cancelled in quarantine runs no script, so its earlier unhandled rejections get no dead letter",
-      withExceptions = AssertionError.class)
   void reportsRejectionsOfHandlerCancelledInQuarantine() {
     object.start("beforeReply");
     object.completeOperation(0);
@@ -76,6 +76,16 @@ class UnhandledRejectionsTest {
     object.saveStep(object.instance.cancelHandler(1, Failure.createScriptError("Cancelled")));
 
     assertAllAreReported();
+  }
+
+  @Test
+  void reportsNoHandledRejectionInQuarantine() {
+    object.start("handleLater");
+    object.completeOperation(0);
+
+    object.saveStep(object.instance.cancelHandler(1, Failure.createScriptError("Cancelled")));
+
+    assertThat(object.unhandledFailures).isEmpty();
   }
 
   private void assertAllAreReported() {
