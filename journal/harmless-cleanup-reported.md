@@ -9,6 +9,8 @@ Found by a model running random handlers under load.
 
 **Fix.** `SavedAmounts` sums what a handler's turns have saved. A cleanup's change that exactly reverses such a sum needs no other explanation.
 
+A second call in an awaiting cleanup could be reported too, because a later turn's message never equalled that of the first run: their origins had different names.
+
 **Cost.** A handler remembers 64 changed amounts; further ones are reported as before.
 
-**Tests.** `RefundTest`: `releaseAfterUndoneIncrease` and `returnSlotAfterUndonePayment`.
+**Tests.** `RefundTest`: `releaseAfterUndoneIncrease`, `rethrowInAwaitingCallback` and `returnSlotAfterUndonePayment`.

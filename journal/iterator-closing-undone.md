@@ -9,6 +9,9 @@ Found by a model testing the fix for [async generators](async-generator-finally.
 **Fix.** Each running loop has a `Cleanup`, which is entered when its body throws, breaks or returns, and left when the iterator is closed. In the turn in which the loop begins, each iteration is
 a numbered `try`. All rules for `finally` then apply. The cleanups are kept in a map by frame, because a frame slot would change the logged checksums. A rerun that 0.3.0 logged enters none.
 
+A test of this found an older defect. A rerun listed each changed segment of the failed chain, and a segment's ID is its path. Once the first had unwound, a later ID could name an outer `catch`,
+which was then skipped with its refund. Only the first is listed now.
+
 **Cost.** A turn that changes something and fails inside a `for await` loop reloads its object. The `return()` of a synchronous iterator is still ordinary code.
 
-**Tests.** `RefundTest`: `undoesRefusedBodyOfAsyncLoop`, and the cases from `refundInIteratorReturn` to `refundAroundLoopWhoseGeneratorChanges`.
+**Tests.** `RefundTest`: `undoesRefusedBodyOfAsyncLoop`, `savesOnlyRefundOfSavedPayment`, and the cases from `refundInAwaitingIteratorReturn` to `refuseInLaterIteration`.

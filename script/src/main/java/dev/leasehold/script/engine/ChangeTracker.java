@@ -438,7 +438,9 @@ final class ChangeTracker implements WriteListener {
   /** Like {@link #hashConflicts}, but precedes the continuation of the waiting cleanups. */
   void hashStepValues() {
     collectWrites();
-    entries.values().stream().filter(ChangeTracker::isConflict).forEach(entry -> entry.stepValueHash = hashValue(entry));
+    entries.values().stream()
+        .filter(ChangeTracker::isConflict)
+        .forEach(entry -> entry.stepValueHash = hashValue(entry));
   }
 
   /** Returns null unless cleanups have replaced a text. */
@@ -478,7 +480,9 @@ final class ChangeTracker implements WriteListener {
         cleanupTargets.add(entry.target);
       }
       if (isConflict(entry)) {
-        conflicts.add(new Conflict(entry.target, entry.ordinaryWriteCount, entry.valueHash, entry.stepValueHash));
+        conflicts.add(
+            new Conflict(
+                entry.target, entry.ordinaryWriteCount, entry.valueHash, entry.stepValueHash));
       }
       for (boolean isIncrease : new boolean[] {true, false}) {
         Sums sums = entry.getSums(isIncrease);

@@ -210,7 +210,9 @@ final class CleanupFilter extends CleanupRecorder {
             : write.value instanceof Number || valueHashes.contains(valueHash);
     if (allowed.isEmpty() || !isAllowed) {
       CompensationFilter filter = step.hostAccess.compensationFilter;
-      if (filter != null && allowed.isEmpty() && !limits.getChanges(hashFinalLocation(location)).isEmpty()) {
+      if (filter != null
+          && allowed.isEmpty()
+          && !limits.getChanges(hashFinalLocation(location)).isEmpty()) {
         // Only the undone code wrote this location in the first run, so the write may reverse that.
         filter.compensations.mayHaveUndonePayment = true;
       }

@@ -359,7 +359,9 @@ final class CompensationFilter {
     if (isExpected) {
       return;
     }
-    if (summary != null && expectedHash != null && expectedHash.equals(tracker.hashTextBeforeCleanup(entry))) {
+    if (summary != null
+        && expectedHash != null
+        && expectedHash.equals(tracker.hashTextBeforeCleanup(entry))) {
       // The undoing has already produced the result that the cleanup had in the first run.
       step.getReport().addAssignment(Outcome.MATCHED, location, entry.valueBeforeCleanup);
       step.restoreValue(location, entry.valueBeforeCleanup);

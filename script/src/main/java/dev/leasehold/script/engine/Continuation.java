@@ -1,12 +1,11 @@
 package dev.leasehold.script.engine;
 
-import java.util.StringJoiner;
-import dev.leasehold.script.graal.Promises;
-import dev.leasehold.script.graal.ScriptErrors;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.script.graal.Cleanup;
+import dev.leasehold.script.graal.Promises;
+import dev.leasehold.script.graal.ScriptErrors;
 import dev.leasehold.script.graal.Values;
 import dev.leasehold.script.graal.ViewTable;
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a {@link Handler} that exists only in a JavaScript context. Replay rebuilds it. */
@@ -107,7 +107,9 @@ final class Continuation {
     }
     StringJoiner messages = new StringJoiner("\n");
     int index = 0;
-    for (; index < unhandledRejections.size() && messages.length() <= MAX_REJECTIONS_LENGTH; index++) {
+    for (;
+        index < unhandledRejections.size() && messages.length() <= MAX_REJECTIONS_LENGTH;
+        index++) {
       Object promise = unhandledRejections.get(index);
       if (!Promises.isHandled(promise)) {
         messages.add(ScriptErrors.peekMessage(Promises.findRejectionReason(promise)));
@@ -115,7 +117,9 @@ final class Continuation {
     }
     unhandledRejections.subList(0, index).removeIf(Promises::isHandled);
     String text = messages.toString();
-    return text.length() > MAX_REJECTIONS_LENGTH ? text.substring(0, MAX_REJECTIONS_LENGTH) + "..." : text;
+    return text.length() > MAX_REJECTIONS_LENGTH
+        ? text.substring(0, MAX_REJECTIONS_LENGTH) + "..."
+        : text;
   }
 
   /** Lists the script values from which all others of the handler can be reached. */

@@ -31,7 +31,8 @@ record EffectDescription(
   private static final Set<String> MESSAGE_KINDS =
       Set.of("call", "callService", "create", "exchange", "publish", "send", "setTimer");
 
-  private static final Set<String> REQUEST_KINDS = Set.of("call", "callService", "create", "exchange");
+  private static final Set<String> REQUEST_KINDS =
+      Set.of("call", "callService", "create", "exchange");
 
   /** Applies {@code effect} to a recording host, so that other steps need no descriptions. */
   static EffectDescription describeEffect(Consumer<ScriptHost> effect) {

@@ -44,7 +44,7 @@ final class FailedSteps {
     CleanupTracker cleanups = step.release.realm.cleanups;
     StepTrace trace = cleanups.getTrace();
     if (trace == null) {
-      step.undo();
+      undoStep(step);
       return;
     }
     List<Long> changes = trace.listChanges();
@@ -61,6 +61,15 @@ final class FailedSteps {
               lateRejections.isEmpty() ? changes.subList(0, 1) : failedChanges,
               requireNonNull(step.failure),
               null);
+    }
+    undoStep(step);
+  }
+
+  private static void undoStep(Step step) {
+    ChangeTracker tracker = step.hostAccess.tracker;
+    if (tracker != null && UndoneCredits.mayHaveFindings(step)) {
+      // Unlike the undoing, this includes added keys.
+      tracker.stopTracking();
     }
     step.undo();
   }
@@ -81,7 +90,11 @@ final class FailedSteps {
     step.recoveryCheck = check;
     if (undoSuspendedError(step, true) && !check.hasFailed()) {
       StepInput.Rerun undoing = requireNonNull(step.rerun);
-      step.rerun = repeatStep(step, undoing.failure(), undoing.history().withHandledErrors(StepInput.findSummary(step.input)));
+      step.rerun =
+          repeatStep(
+              step,
+              undoing.failure(),
+              undoing.history().withHandledErrors(StepInput.findSummary(step.input)));
     }
     step.recoveryCheck = null;
   }
@@ -97,7 +110,10 @@ final class FailedSteps {
     }
     List<TryTracker.FailedTry> failedTries =
         step.release.realm.cleanups.tries.listSuspendedTries().stream()
-            .filter(failed -> selectError(step, failed.error(), includesOrdinaryErrors && !failed.canRecover()))
+            .filter(
+                failed ->
+                    selectError(
+                        step, failed.error(), includesOrdinaryErrors && !failed.canRecover()))
             .toList();
     if (!failedTries.isEmpty()) {
       step.rerun = skipTries(step, failedTries);
@@ -118,7 +134,8 @@ final class FailedSteps {
   private static StepInput.Rerun repeatStep(Step step, Failure failure, RunHistory history) {
     return step.input instanceof StepInput.Rerun previous
         ? previous.withHistory(history)
-        : new StepInput.Rerun(step.input, failure, List.of(), Map.of(), null, Map.of(), null, history);
+        : new StepInput.Rerun(
+            step.input, failure, List.of(), Map.of(), null, Map.of(), null, history);
   }
 
   private static void unwindBranch(

@@ -602,7 +602,10 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
 
   private StepResult finishHandler(Handler handler, @Nullable Failure failure) {
     removeHandler(handler);
-    Failure rejections = handler.rejectionMessages.isEmpty() ? null : Failure.createScriptError(handler.rejectionMessages);
+    Failure rejections =
+        handler.rejectionMessages.isEmpty()
+            ? null
+            : Failure.createScriptError(handler.rejectionMessages);
     return new StepResult(handler.id, handler.attachment, null, failure, true, false, rejections);
   }
 

@@ -39,13 +39,19 @@ final class RecoveryCheck {
   /** Follows the last {@link #completeOperation} and its jobs. */
   void recordOutcome() {
     Object returned = step.continuation.returnedValue;
-    List<?> promises = returned != null ? List.of(returned) : List.copyOf(step.release.promises.getUnhandledRejections());
+    List<?> promises =
+        returned != null
+            ? List.of(returned)
+            : List.copyOf(step.release.promises.getUnhandledRejections());
     // An invented response can cause a TypeError that the real one would not.
     hasFailed =
         promises.stream()
             .filter(Promises::isRejected)
             .map(Promises::takeOutcome)
-            .anyMatch(reason -> errors.contains(reason) || !step.release.failures.formatValue(reason).startsWith("TypeError"));
+            .anyMatch(
+                reason ->
+                    errors.contains(reason)
+                        || !step.release.failures.formatValue(reason).startsWith("TypeError"));
   }
 
   boolean hasFailed() {

@@ -1,6 +1,5 @@
 package dev.leasehold.script.engine;
 
-import dev.leasehold.script.replay.Observation;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.asset.Legs;
@@ -22,6 +21,7 @@ import dev.leasehold.script.limits.HeapUsage;
 import dev.leasehold.script.replay.ChangeSummary;
 import dev.leasehold.script.replay.ChangeSummary.Origin;
 import dev.leasehold.script.replay.FirstRun;
+import dev.leasehold.script.replay.Observation;
 import dev.leasehold.script.replay.RunHistory;
 import dev.leasehold.script.replay.StepInput;
 import dev.leasehold.script.replay.StepInput.Cancel.Stage;
@@ -249,8 +249,9 @@ final class Step implements StepTrace.Observer {
     if (tracker == null) {
       return;
     }
-    boolean hasCleanups = tracker.hasRunCleanup() || (continuation.compensations != null && isHandlerFinished());
-    if (hasCleanups || continuation.savedAmounts.hasPayment() || !UndoneCredits.findLostResponse(this).isEmpty()) {
+    boolean hasCleanups =
+        tracker.hasRunCleanup() || (continuation.compensations != null && isHandlerFinished());
+    if (hasCleanups || UndoneCredits.mayHaveFindings(this)) {
       report = null;
       CompensationFilter filter = new CompensationFilter(this, summarizeChanges());
       if (hasCleanups) {
@@ -481,7 +482,8 @@ final class Step implements StepTrace.Observer {
 
   /** Resolves an operation to an invented, truthy result. The step must be undone. */
   void assumeSuccess(int index) {
-    release.promises.fulfill(continuation.completeOperation(index).promise, release.failures.createAssumedResult());
+    release.promises.fulfill(
+        continuation.completeOperation(index).promise, release.failures.createAssumedResult());
   }
 
   List<Continuation.Operation> listNewOperations() {

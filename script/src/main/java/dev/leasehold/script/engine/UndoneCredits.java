@@ -19,11 +19,20 @@ import java.util.Set;
 final class UndoneCredits {
   private UndoneCredits() {}
 
+  static boolean mayHaveFindings(Step step) {
+    return step.continuation.savedAmounts.hasPayment() || !findLostResponse(step).isEmpty();
+  }
+
   /** Returns the response that {@code step} has lost to an error other than a refusal, or "". */
-  static String findLostResponse(Step step) {
+  private static String findLostResponse(Step step) {
     Failure failure = step.input instanceof StepInput.Rerun rerun ? rerun.failure() : step.failure;
-    StepInput response = step.input instanceof StepInput.Cancel cancel ? cancel.response() : StepInput.findResponse(step.input);
-    return failure != null && failure.code() != ErrorCode.REFUSED && response instanceof StepInput.Resolve resolve
+    StepInput response =
+        step.input instanceof StepInput.Cancel cancel
+            ? cancel.response()
+            : StepInput.findResponse(step.input);
+    return failure != null
+            && failure.code() != ErrorCode.REFUSED
+            && response instanceof StepInput.Resolve resolve
         ? new String(resolve.result(), UTF_8)
         : "";
   }
@@ -33,7 +42,8 @@ final class UndoneCredits {
     Set<Double> numbers = CompensationFilter.listNumbers(findLostResponse(step));
     for (Account account : compensations.listAccounts()) {
       double amount = getUndoneIncrease(compensations, account);
-      if (account.target.key() != null && numbers.contains(amount)
+      if (account.target.key() != null
+          && numbers.contains(amount)
           && !step.continuation.savedAmounts.isReversal(account.target, amount)) {
         step.getReport().addTarget(Outcome.UNDONE, account.target, amount);
       }

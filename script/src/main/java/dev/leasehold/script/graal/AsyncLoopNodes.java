@@ -1,13 +1,14 @@
 package dev.leasehold.script.graal;
 
 import static java.util.Objects.requireNonNull;
-import com.oracle.truffle.api.nodes.ControlFlowException;
-import com.oracle.truffle.js.nodes.control.YieldException;
+
 import com.oracle.truffle.api.exception.AbstractTruffleException;
 import com.oracle.truffle.api.frame.VirtualFrame;
 import com.oracle.truffle.api.instrumentation.Tag;
+import com.oracle.truffle.api.nodes.ControlFlowException;
 import com.oracle.truffle.js.nodes.JavaScriptNode;
 import com.oracle.truffle.js.nodes.control.SuspendNode;
+import com.oracle.truffle.js.nodes.control.YieldException;
 import com.oracle.truffle.js.runtime.JSRuntime;
 import com.oracle.truffle.js.runtime.Strings;
 import com.oracle.truffle.js.runtime.objects.JSObject;
@@ -15,9 +16,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reports the closing of a {@code for await} loop's iterator to a {@link CleanupTracker}, as a {@code
- * finally} around the loop. The nodes implement {@link SuspendNode}, so that GraalJS adds
- * no frame slots for them, which would change each {@link LocalsChecksum}.
+ * Reports the closing of a {@code for await} loop's iterator to a {@link CleanupTracker}, as a
+ * {@code finally} around the loop. The nodes implement {@link SuspendNode}, so that GraalJS adds no
+ * frame slots for them, which would change each {@link LocalsChecksum}.
  */
 @SuppressWarnings("ReferenceEquality") // Script values have identity.
 final class AsyncLoopNodes {

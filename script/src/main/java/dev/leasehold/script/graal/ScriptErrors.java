@@ -45,7 +45,10 @@ public final class ScriptErrors {
 
   /** Describes {@code thrown} without running a getter or other script code. Never empty. */
   public static String peekMessage(@Nullable Object thrown) {
-    Object message = thrown instanceof JSObject error ? JSDynamicObject.getOrNull(error, JSError.MESSAGE) : thrown;
+    Object message =
+        thrown instanceof JSObject error
+            ? JSDynamicObject.getOrNull(error, JSError.MESSAGE)
+            : thrown;
     String text = message == null ? null : Values.asString(message);
     return text == null || text.isEmpty() ? "An error without a message" : text;
   }

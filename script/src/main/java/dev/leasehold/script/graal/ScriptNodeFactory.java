@@ -109,7 +109,8 @@ class ScriptNodeFactory extends NodeFactory {
     return nodes
     .new ClosingScope(
         super.createAsyncIteratorCloseWrapper(
-            context, stateSlot, body, iterator, asyncContext, asyncResult), nodeId);
+            context, stateSlot, body, iterator, asyncContext, asyncResult),
+        nodeId);
   }
 
   @Override

@@ -2,9 +2,11 @@ package dev.leasehold.script.graal;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -182,10 +184,31 @@ public final class StepTrace {
   List<Long> listChangesBefore(Segment last, List<?> rejectedPromises) {
     Set<Segment> failed = findAncestors(rejectedPromises);
     addAncestors(last, failed);
-    return listExclusiveChanges(failed)
-        .filter(segment -> !segment.hasOnlyPassedChanges)
-        .map(segment -> segment.id)
-        .toList();
+    return listTopmostIds(
+        listExclusiveChanges(failed).filter(segment -> !segment.hasOnlyPassedChanges).toList());
+  }
+
+  /**
+   * Omits the descendants among {@code segments}, which are in order of execution. After an
+   * unwinding, their IDs would belong to other code.
+   */
+  private static List<Long> listTopmostIds(List<Segment> segments) {
+    Map<Segment, Boolean> isUnwound = new HashMap<>();
+    List<Long> ids = new ArrayList<>();
+    for (Segment segment : segments) {
+      List<Segment> path = new ArrayList<>();
+      Segment ancestor = segment.parent;
+      for (; ancestor != null && !isUnwound.containsKey(ancestor); ancestor = ancestor.parent) {
+        path.add(ancestor);
+      }
+      boolean isDescendant = ancestor != null && isUnwound.getOrDefault(ancestor, false);
+      path.forEach(visited -> isUnwound.put(visited, isDescendant));
+      isUnwound.put(segment, true);
+      if (!isDescendant) {
+        ids.add(segment.id);
+      }
+    }
+    return ids;
   }
 
   private Stream<Segment> listExclusiveChanges(Set<Segment> failed) {

@@ -85,11 +85,17 @@ public record ChangeSummary(
    * @param valueHash of its final value; null if that is unknown
    * @param stepValueHash of its value before the waiting cleanups were continued, or null
    */
-  public record Conflict(Target target, int ordinaryWriteCount, @Nullable Integer valueHash, @Nullable Integer stepValueHash) {}
+  public record Conflict(
+      Target target,
+      int ordinaryWriteCount,
+      @Nullable Integer valueHash,
+      @Nullable Integer stepValueHash) {}
 
   /** An effect that makes other code run. Long texts are truncated. */
   public record Message(Origin origin, String target, String arguments) {
     public Message {
+      // A later step must repeat the message that a first run has continued to.
+      origin = origin == Origin.FILTERED_CLEANUP ? Origin.CLEANUP : origin;
       target = normalizeText(target);
       arguments = normalizeText(arguments);
     }

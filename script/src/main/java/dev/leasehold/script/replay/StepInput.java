@@ -60,7 +60,15 @@ public sealed interface StepInput {
       RunHistory history)
       implements StepInput {
     public Rerun withHistory(RunHistory newHistory) {
-      return new Rerun(input, failure, segmentIds, caughtValues, continuedError, skippedTries, firstRun, newHistory);
+      return new Rerun(
+          input,
+          failure,
+          segmentIds,
+          caughtValues,
+          continuedError,
+          skippedTries,
+          firstRun,
+          newHistory);
     }
 
     /** Returns whether no script code receives {@code failure}, so that it must be reported. */

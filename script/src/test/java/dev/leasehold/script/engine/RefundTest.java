@@ -54,13 +54,11 @@ class RefundTest {
     "refuseAfterFeeAndPrize, 70",
     "refuseAfterReadingAmount, 100",
     "refundInCleanupAfterEqualPrize, 100",
-    "refundInIteratorReturn, 100",
+    "callTwiceInFinally, 100",
     "refundInAwaitingIteratorReturn, 100",
-    "refundInIteratorReturnAfterBreak, 100",
     "refuseInAsyncLoop, 100",
     "refuseInAsyncLoopOfFirstTurn, 100",
     "refuseInLaterIteration, 100",
-    "refundAroundLoopWhoseGeneratorChanges, 100",
     "releaseAfterUndoneIncrease, 100",
     "returnSlotAfterUndonePayment, 100",
     "refundInNextTurn, 100",
@@ -183,7 +181,9 @@ class RefundTest {
   }
 
   @Test
-  @ExpectedToFail(value = "A refusal undoes a credit of what a call has taken, with no dead letter", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "A refusal undoes a credit of what a call has taken, with no dead letter",
+      withExceptions = AssertionError.class)
   void reportsCreditThatRefusalUndoes() {
     assertThat(runCase("creditResponseAndRefuse", "balance").listAmbiguousCleanups()).isNotEmpty();
   }
@@ -201,11 +201,16 @@ class RefundTest {
 
   @Test
   void reportsRefundInTextInLaterTurn() {
-    assertThat(runCase("refundInNextTurn", "text").listAmbiguousCleanups()).last().asString().contains("saved: state.text");
+    assertThat(runCase("refundInNextTurn", "text").listAmbiguousCleanups())
+        .last()
+        .asString()
+        .contains("saved: state.text");
   }
 
   @Test
-  @ExpectedToFail(value = "The refund of an undone payment in a new record is saved, and only reported", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "The refund of an undone payment in a new record is saved, and only reported",
+      withExceptions = AssertionError.class)
   void withholdsRefundInNewRecord() {
     assertThat(runCase("payInSameTurn", "newRecord").call("getTotal")).isEqualTo("100");
   }
@@ -247,7 +252,8 @@ class RefundTest {
   @ParameterizedTest(name = "{0}")
   @CsvSource({"text", "newRecord", "appendedEntry", "copiedElement", "mappedArray"})
   void offersNoRetryOfUndonePaymentInTextUnderFlag(String account) {
-    assertThat(runCase("refundUndonePaymentUnderFlag", account).unhandledFailures.getLast().details())
+    assertThat(
+            runCase("refundUndonePaymentUnderFlag", account).unhandledFailures.getLast().details())
         .isNull();
   }
 
@@ -259,7 +265,13 @@ class RefundTest {
   }
 
   @ParameterizedTest(name = "{0}")
-  @CsvSource({"refundAfterUndonePrize, 100", "payAfterUntrackedChange, 120"})
+  @CsvSource({
+    "refundAfterUndonePrize, 100",
+    "payAfterUntrackedChange, 120",
+    "refundAroundLoopWhoseGeneratorChanges, 100",
+    "refundInIteratorReturn, 100",
+    "refundInIteratorReturnAfterBreak, 100"
+  })
   void savesOnlyRefundOfSavedPayment(String name, String expectedTotal) {
     for (String account : List.of("balance", "property", "addedKey", "element")) {
       assertThat(runCase(name, account).call("getTotal")).as(account).isEqualTo(expectedTotal);

@@ -28,8 +28,9 @@ function copyTree(value) {
  * Runs `method` from its start. Returns null after it has changed `unwindings`, whose keys are turn numbers.
  * @param {(ctx: object) => Promise<string>} method @param {object} savedState @param {Map<number, Unwinding>} unwindings
  * @param {Map<number, Map<number, unknown>>} skippedTries Likewise, for the errors that `try` blocks throw at their start.
+ * @param {Set<number>} recoveredTurns The turns whose waiting error the handler has been found to survive.
  */
-async function runAttempt(method, savedState, unwindings, skippedTries) {
+async function runAttempt(method, savedState, unwindings, skippedTries, recoveredTurns) {
   const operations = [];
   let turn = 0;
   let cleanupCount = 0;
@@ -47,6 +48,9 @@ async function runAttempt(method, savedState, unwindings, skippedTries) {
   let suspendedTryError;
   /** The IDs of the `catch` blocks and callbacks that may still handle an error. */
   const openCatchIds = new Set();
+  /** @type {Map<number, {setupTurn: number, entryTurn: number}>} The cleanups that are entered and not left, by ID. */
+  const runningCleanups = new Map();
+  let finalError;
   const getUnwindingError = () => planned?.error ?? new Error("unwinding");
 
   /** @param {boolean} isCatch */
@@ -68,6 +72,7 @@ async function runAttempt(method, savedState, unwindings, skippedTries) {
       },
       enter() {
         entryTurn = turn;
+        runningCleanups.set(id, { setupTurn, entryTurn });
         openCatchIds.delete(id);
         if (planned?.endId === id) isUnwinding = false;
         if (!isCatch || setupTurn === turn) return;
@@ -76,6 +81,7 @@ async function runAttempt(method, savedState, unwindings, skippedTries) {
       },
       /** @param {boolean} isCompensation Whether this is a `finally`, or a `catch` that rethrows. */
       exit(isCompensation) {
+        runningCleanups.delete(id);
         if (suspendedTryId === id) suspendedTryId = 0;
         if (suspended?.endId === id) suspended = undefined;
         if (isCompensation && entryTurn !== turn) observed.exitId = id;
@@ -83,6 +89,21 @@ async function runAttempt(method, savedState, unwindings, skippedTries) {
         if (isUnwinding && setupTurn !== turn) throw getUnwindingError();
       },
     };
+  }
+
+  /** Continues while the current turn's cleanups wait. Returns whether the handler then fails. @param {unknown} error */
+  async function continueCleanups(error) {
+    const failedTurn = turn;
+    const waitingErrors = { suspended, suspendedTryId, suspendedTryError };
+    const followsError = ({ setupTurn, entryTurn }) => setupTurn <= failedTurn && entryTurn >= failedTurn;
+    while (operations.length > 0 && [...runningCleanups.values()].some(followsError)) {
+      turn++;
+      operations.shift().resolve();
+      await new Promise(setImmediate);
+    }
+    turn = failedTurn;
+    ({ suspended, suspendedTryId, suspendedTryError } = waitingErrors);
+    return result === "failed" && (finalError === error || !(finalError instanceof TypeError));
   }
 
   const ctx = {
@@ -94,7 +115,10 @@ async function runAttempt(method, savedState, unwindings, skippedTries) {
   PATTERN.lastIndex = 0;
   method(ctx).then(
     (value) => (result ??= value),
-    () => (result ??= "failed"),
+    (error) => {
+      finalError = error;
+      result ??= "failed";
+    },
   );
   for (let hasReplied = false; ;) {
     await new Promise(setImmediate);
@@ -105,10 +129,18 @@ async function runAttempt(method, savedState, unwindings, skippedTries) {
     let isInvalid = false;
     forEachInvalidEntry(ctx.state, () => (isInvalid = true));
     const hasThrown = result === "failed" && !hasReplied;
-    if (suspended && openCatchIds.size === 0) {
+    let isFailure = openCatchIds.size === 0;
+    if (!isFailure && (suspended || suspendedTryId) && !recoveredTurns.has(turn)) {
+      isFailure = await continueCleanups(suspended?.error ?? suspendedTryError);
+      if (!isFailure) {
+        recoveredTurns.add(turn);
+        return null;
+      }
+    }
+    if (suspended && isFailure) {
       unwindings.set(turn, suspended);
       return null;
-    } else if (suspendedTryId && openCatchIds.size === 0) {
+    } else if (suspendedTryId && isFailure) {
       skippedTries.set(turn, new Map(skippedTries.get(turn)).set(suspendedTryId, suspendedTryError));
       return null;
     }
@@ -135,8 +167,9 @@ async function runAttempt(method, savedState, unwindings, skippedTries) {
 async function runHandler(method, savedState) {
   const unwindings = new Map();
   const skippedTries = new Map();
+  const recoveredTurns = new Set();
   for (;;) {
-    const outcome = await runAttempt(method, savedState, unwindings, skippedTries);
+    const outcome = await runAttempt(method, savedState, unwindings, skippedTries, recoveredTurns);
     if (outcome) return outcome;
   }
 }

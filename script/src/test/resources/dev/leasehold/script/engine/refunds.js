@@ -341,11 +341,13 @@ const CASES = {
       rethrowError(error);
     }
   },
-  rethrowInAwaitingCallback: (ctx, add) => lootAndThrow(ctx, add).catch((error) => wait(ctx).then(() => rethrowError(error))),
+  rethrowInAwaitingCallback: (ctx, add) =>
+    lootAndThrow(ctx, add).catch((error) => wait(ctx).then(() => rethrowError(error))),
   rethrowAfterFinallyOfSameTurn: (ctx, add) => runWithLock(ctx, () => add(50).quest.progress).catch(rethrowError),
   failBesideUnrelatedCatch: (ctx, add) => Promise.all([lootAndThrow(ctx, add), sleep(ctx).catch(() => {})]),
   recoverIfFallbackSucceeds: (ctx, add) => lootAndThrow(ctx, add).catch(async () => (await wait(ctx)) || refuse("no")),
-  recoverWithMethodOfResponse: (ctx, add) => lootAndThrow(ctx, add).catch(async () => (await ctx.call("echo/1", "echo", { name: "a" })).name.trim()),
+  recoverWithMethodOfResponse: (ctx, add) =>
+    lootAndThrow(ctx, add).catch(async () => (await ctx.call("echo/1", "echo", { name: "a" })).name.trim()),
   recoverAndFailInLaterTurn: (ctx, add) => CASES.catchCallbackAfterFinally(ctx, add).then(() => failLater(ctx)),
   recoverInFirstTurn(ctx, add) {
     const loot = async () => {
@@ -491,6 +493,7 @@ const CASES = {
       ctx.state.text = "0";
     }
   },
+  callTwiceInFinally: (ctx, add) => claimAndRefuse(ctx, add).finally(() => wait(ctx).then(() => wait(ctx))),
   addOne: (ctx, add) => add(1),
   async refundOutsideCleanup(ctx, add) {
     add(-30);
@@ -499,19 +502,24 @@ const CASES = {
     refuse("no");
   },
   refundOutsideCleanupUnderLock: (ctx, add) => runWithLock(ctx, () => CASES.refundOutsideCleanup(ctx, add)),
-  refundOutsideCleanupByMessage: (ctx, add) => CASES.refundOutsideCleanup(ctx, (amount) => (amount < 0 ? add(amount) : ctx.send("bank/1", "refund", { amount }))),
+  refundOutsideCleanupByMessage: (ctx, add) =>
+    CASES.refundOutsideCleanup(ctx, (amount) => (amount < 0 ? add(amount) : ctx.send("bank/1", "refund", { amount }))),
   async creditResponseAndThrow(ctx, add) {
     const { coinCount } = await ctx.call("chest/1", "takeCoins", { coinCount: 50 });
     add(coinCount);
     throw new TypeError("no quest");
   },
-  creditResponseAndRefuse: (ctx, add) => ctx.call("chest/1", "takeCoins", { coinCount: 50 }).then(({ coinCount }) => refuse("no", add(coinCount))),
+  creditResponseAndRefuse: (ctx, add) =>
+    ctx.call("chest/1", "takeCoins", { coinCount: 50 }).then(({ coinCount }) => refuse("no", add(coinCount))),
   creditResponseAndThrowUnderLock: (ctx, add) => runWithLock(ctx, () => CASES.creditResponseAndThrow(ctx, add)),
   refuseBesideDelivery(ctx, add) {
     const response = wait(ctx);
     add(-30);
     return Promise.all([
-      runWithCatch(() => response.then(() => ctx.call("shop/1", "deliver")), () => add(30)),
+      runWithCatch(
+        () => response.then(() => ctx.call("shop/1", "deliver")),
+        () => add(30),
+      ),
       response.then(() => refuse("no")),
     ]);
   },
@@ -521,7 +529,11 @@ const CASES = {
     const { reward } = await ctx.call("quest/1", "getReward", { reward: 50 });
     refuse("no", add(reward));
   },
-  refundInCleanupAfterEqualPrize: (ctx, add) => runWithCatch(() => CASES.refundOutsideCleanup(ctx, add), () => wait(ctx).then(() => add(30))),
+  refundInCleanupAfterEqualPrize: (ctx, add) =>
+    runWithCatch(
+      () => CASES.refundOutsideCleanup(ctx, add),
+      () => wait(ctx).then(() => add(30)),
+    ),
   async failAfterLosingRace(ctx, add) {
     await Promise.race([sleep(ctx), claimAndRefuse(ctx, add)]);
     await wait(ctx);
