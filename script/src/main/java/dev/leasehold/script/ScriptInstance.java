@@ -2,7 +2,6 @@ package dev.leasehold.script;
 
 import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
-import dev.leasehold.script.engine.GuardedSections;
 import dev.leasehold.script.engine.LoggedInstance;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -38,7 +37,7 @@ public interface ScriptInstance {
 
   /** Iterates over {@code sections} once. {@code guard} also applies to the later decoding. */
   static ScriptInstance load(String objectId, Iterable<byte[]> sections, HeapGuard guard) {
-    return new LoggedInstance(objectId, new GuardedSections(sections, guard));
+    return new LoggedInstance(objectId, sections, guard);
   }
 
   /** Decodes as much of the state as needs no engine, which the first use would otherwise do. */

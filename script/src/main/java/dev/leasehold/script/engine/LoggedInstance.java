@@ -8,6 +8,7 @@ import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.script.HandlerKind;
+import dev.leasehold.script.HeapGuard;
 import dev.leasehold.script.Invocation;
 import dev.leasehold.script.LoadedRelease;
 import dev.leasehold.script.PlanResult;
@@ -92,9 +93,9 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
     this.typeName = ObjectIds.getType(objectId).intern();
   }
 
-  public LoggedInstance(String objectId, List<byte[]> sections) {
+  public LoggedInstance(String objectId, Iterable<byte[]> sections, HeapGuard guard) {
     this(objectId);
-    SavedLog log = new SavedLog(sections);
+    SavedLog log = new SavedLog(sections, guard);
     stateVersion = log.stateVersion;
     nextHandlerId = log.nextHandlerId;
     unfinishedSnapshotHandlerId = log.unfinishedSnapshotHandlerId;

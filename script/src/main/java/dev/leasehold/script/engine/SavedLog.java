@@ -73,18 +73,13 @@ final class SavedLog {
    * The log is cut only where a complete snapshot begins, so any snapshot after the first can be
    * ignored.
    */
-  SavedLog(List<byte[]> source) {
-    GuardedSections sections =
-        source instanceof GuardedSections guarded
-            ? guarded
-            : new GuardedSections(source, HeapGuard.NONE);
-    guard = sections.guard;
+  SavedLog(Iterable<byte[]> sections, HeapGuard guard) {
+    this.guard = guard;
     List<byte[]> chunks = new ArrayList<>();
     List<byte[]> handlerChunks = new ArrayList<>();
     boolean hasBase = false;
     boolean isInBaseSnapshot = false;
-    for (int index = 0; index < sections.size(); index++) {
-      byte[] section = sections.takeSection(index);
+    for (byte[] section : sections) {
       ByteReader input = new ByteReader(section);
       int type = input.readByte();
       byteSize += section.length;
