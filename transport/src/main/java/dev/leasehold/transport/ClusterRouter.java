@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.protocol.shard.LinkMessage;
+import dev.leasehold.protocol.shard.Message;
 import dev.leasehold.protocol.shard.ReplicaMessage;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -109,7 +111,7 @@ public final class ClusterRouter implements AutoCloseable {
   }
 
   /** {@code storeAddress} must be one of {@link #listConnectedAddresses}. */
-  public void sendToReplica(String storeAddress, int shardId, ReplicaMessage message) {
+  public void sendToReplica(String storeAddress, int shardId, Message message) {
     Link.create(requireNonNull(requireNonNull(stores.get(storeAddress)).connection), shardId, 0)
         .send(message);
   }
@@ -119,6 +121,32 @@ public final class ClusterRouter implements AutoCloseable {
    * on the loop, with a {@link TimeoutException} after {@code timeout}.
    */
   public CompletableFuture<byte[]> sendRequest(int groupId, byte[] body, Duration timeout) {
+    return startRequest(
+        groupId,
+        body,
+        timeout,
+        message -> {
+          Route route = routes[groupId];
+          if (route != null) {
+            route.link().send(message);
+          }
+        });
+  }
+
+  /**
+   * Like {@link #sendRequest}, but asks every connected replica now, and takes the first answer.
+   */
+  public CompletableFuture<byte[]> sendReplicaRequest(int groupId, byte[] body, Duration timeout) {
+    return startRequest(
+        groupId,
+        body,
+        timeout,
+        message ->
+            listConnectedAddresses().forEach(address -> sendToReplica(address, groupId, message)));
+  }
+
+  private CompletableFuture<byte[]> startRequest(
+      int groupId, byte[] body, Duration timeout, Consumer<LinkMessage.Request> sender) {
     CompletableFuture<byte[]> result = new CompletableFuture<>();
     loop.execute(
         () -> {
@@ -137,10 +165,7 @@ public final class ClusterRouter implements AutoCloseable {
                             group + " did not answer within " + timeout.toMillis() + " ms"));
                   });
           requests.put(message.requestId(), new PendingRequest(groupId, message, result, timer));
-          Route route = routes[groupId];
-          if (route != null) {
-            route.link().send(message);
-          }
+          sender.accept(message);
         });
     return result;
   }
@@ -220,7 +245,8 @@ public final class ClusterRouter implements AutoCloseable {
 
   private void dispatchFrame(Frame frame) {
     Route route = routes[frame.groupId()];
-    if (route == null || route.linkId() != frame.linkId()) {
+    boolean isFromReplica = frame.linkId() == 0 && frame.message() instanceof LinkMessage.Response;
+    if (!isFromReplica && (route == null || route.linkId() != frame.linkId())) {
       return;
     }
     Link.Listener listener = getListener(frame.groupId());

@@ -33,9 +33,13 @@ public sealed interface ControlRequest {
   @Tag(3)
   record GetConfiguration() implements ControlRequest {}
 
-  /** Answered with {@link ControlResponse.ReleaseFound}. */
+  /**
+   * Answered with {@link ControlResponse.ReleaseFound}. Outside a link, any replica answers that
+   * has the release and the world's {@code restoreId}; after a data loss, another could have
+   * different scripts.
+   */
   @Tag(4)
-  record GetRelease(int number) implements ControlRequest {}
+  record GetRelease(int number, long restoreId) implements ControlRequest {}
 
   /** Answered with {@link ControlResponse.Releases}. */
   @Tag(5)

@@ -3,11 +3,13 @@ package dev.leasehold.store.control;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.auth.TokenKey;
 import dev.leasehold.protocol.codec.Codec;
+import dev.leasehold.protocol.codec.DecodingException;
 import dev.leasehold.protocol.control.ControlChange;
 import dev.leasehold.protocol.control.ControlRequest;
 import dev.leasehold.protocol.control.ControlResponse;
 import dev.leasehold.protocol.control.NodeInfo;
 import dev.leasehold.protocol.release.Release;
+import dev.leasehold.protocol.shard.LinkMessage;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.protocol.shard.WorldSettings;
 import dev.leasehold.store.group.Checkpoint;
@@ -17,6 +19,7 @@ import dev.leasehold.store.group.StateMachine;
 import dev.leasehold.store.group.StorageView;
 import dev.leasehold.store.group.StorageWriter;
 import dev.leasehold.transport.ClusterRouter;
+import dev.leasehold.transport.Link;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -189,6 +192,25 @@ public final class ControlStateMachine implements StateMachine {
         releases.forEach(release -> unsavedReleases.remove(release.number()));
       }
     };
+  }
+
+  @Override
+  public void answerAsReplica(LinkMessage.Request request, Link client) {
+    try {
+      Release release =
+          ControlRequest.CODEC.decode(request.body()) instanceof ControlRequest.GetRelease get
+                  && get.restoreId() == state.getConfiguration().settings().getRestoreId()
+              ? findRelease(get.number())
+              : null;
+      if (release != null) {
+        client.send(
+            new LinkMessage.Response(
+                request.requestId(),
+                ControlResponse.CODEC.encode(new ControlResponse.ReleaseFound(release))));
+      }
+    } catch (DecodingException _) {
+      client.closeConnection();
+    }
   }
 
   @Override

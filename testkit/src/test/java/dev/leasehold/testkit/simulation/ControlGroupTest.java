@@ -91,6 +91,20 @@ class ControlGroupTest {
   }
 
   @Test
+  void workerReadsEarlierReleaseWhileTheGroupHasNoMajority() {
+    for (int number = 1; number <= 2; number++) {
+      awaitResult(client.applyChange(createAddition("orc", number)));
+      awaitResult(client.applyChange(new ControlChange.ActivateRelease(number)));
+    }
+    ControlClient worker = startWorker("worker-1");
+    scheduler.runFor(Scheduler.SECOND);
+    STORES.subList(0, 2).forEach(this::killProcess);
+
+    assertThat(awaitResult(worker.fetchRelease(1)).sources())
+        .containsEntry("scripts/orc.js", "// version 1");
+  }
+
+  @Test
   void continuesFromTheSettingsOfAShardAfterLosingEntries() {
     awaitResult(client.applyChange(createAddition("orc", 1)));
     awaitResult(client.applyChange(new ControlChange.ActivateRelease(1)));

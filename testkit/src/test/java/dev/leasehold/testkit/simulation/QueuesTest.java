@@ -99,7 +99,12 @@ class QueuesTest extends ScriptedClusterTestBase {
   void waitingMigrationDelaysNoResponse() {
     CompletableFuture<ObjectReply> purchase = startRequest("box/1");
     JsonNode request = claimEntries(SERVICE, "default").getFirst();
-    deployScript(world.getRelease(1).sources().get("scripts/box.js").replace("init:", "stateVersion: 2, migrations: { 2() {} }, init:"));
+    deployScript(
+        world
+            .getRelease(1)
+            .sources()
+            .get("scripts/box.js")
+            .replace("init:", "stateVersion: 2, migrations: { 2() {} }, init:"));
     cluster.runFor(Duration.ofMillis(300));
 
     long startMicros = cluster.getTimeMicros();

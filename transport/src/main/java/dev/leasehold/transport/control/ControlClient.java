@@ -121,7 +121,7 @@ public final class ControlClient implements AutoCloseable {
                 cached != null && !cached.isCompletedExceptionally()
                     ? cached
                     : sendRequest(
-                            new ControlRequest.GetRelease(number),
+                            createReleaseRequest(number),
                             ControlResponse.ReleaseFound.class,
                             DEFAULT_TIMEOUT)
                         .thenApply(ControlResponse.ReleaseFound::release))
@@ -245,13 +245,31 @@ public final class ControlClient implements AutoCloseable {
     releases.forEach(
         (number, release) -> {
           if (!release.isDone()) {
+            readFromReplicas(number, release);
             forwardRequest(
                 shardId,
-                new ControlRequest.GetRelease(number),
+                createReleaseRequest(number),
                 ControlResponse.ReleaseFound.class,
                 found -> release.complete(found.release()));
           }
         });
+  }
+
+  /** A failover can need an earlier release while the control group has no leader. */
+  private void readFromReplicas(int number, CompletableFuture<Release> release) {
+    router
+        .sendReplicaRequest(
+            Frame.CONTROL_GROUP_ID,
+            ControlRequest.CODEC.encode(createReleaseRequest(number)),
+            DEFAULT_TIMEOUT)
+        .thenAccept(
+            body ->
+                release.complete(
+                    ((ControlResponse.ReleaseFound) ControlResponse.CODEC.decode(body)).release()));
+  }
+
+  private ControlRequest createReleaseRequest(int number) {
+    return new ControlRequest.GetRelease(number, configuration.settings().getRestoreId());
   }
 
   private <T extends ControlResponse> void forwardRequest(
