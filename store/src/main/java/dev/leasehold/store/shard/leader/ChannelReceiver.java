@@ -133,11 +133,12 @@ final class ChannelReceiver {
   }
 
   private void sendAcknowledgements() {
-    if (heldTransfers != null || backpressure.isInboxFull()) {
+    if (heldTransfers != null ) {
       return;
     }
     for (Channel channel : channels) {
-      if (channel.needsAcknowledgement) {
+      // The shard's own outbox is on the same disk, and no worker registers before it has drained.
+if (channel.needsAcknowledgement && (!backpressure.isInboxFull() || channel.equals(channels[term.shardId]))) {
         channel.needsAcknowledgement = false;
         channel.links.forEach(
             link -> link.send(new ChannelMessage.Acknowledgement(channel.committedEnd)));

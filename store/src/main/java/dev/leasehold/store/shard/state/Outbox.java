@@ -121,7 +121,7 @@ public final class Outbox {
     return nextSequence - skippedCount;
   }
 
-  long getMessageCount() {
+  public long getMessageCount() {
     return nextSequence - trimmedSequence - untrimmedSkippedCount;
   }
 
