@@ -246,4 +246,6 @@ public interface ScriptInstance {
    * one would be blocked too.
    */
   boolean isSnapshotBlocked();
+
+  void setStoreConstraints(StoreConstraints constraints);
 }

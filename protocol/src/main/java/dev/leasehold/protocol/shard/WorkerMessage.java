@@ -49,10 +49,17 @@ public sealed interface WorkerMessage extends Message {
   /**
    * Leader to executor: batches up to {@code lastBatchNumber} are committed. Credit starts at 0.
    * Only {@link Renewed} confirms the lease.
+   *
+   * @param maxTurnBytes the largest turn that the heaps of the replicas can take
    */
   @Tag(11)
-  record Attached(long registrationId, long lastBatchNumber, WorldSettings settings)
-      implements WorkerMessage {}
+  record Attached(
+      long registrationId, long lastBatchNumber, WorldSettings settings, long maxTurnBytes)
+      implements WorkerMessage {
+    public Attached(long registrationId, long lastBatchNumber, WorldSettings settings) {
+      this(registrationId, lastBatchNumber, settings, Long.MAX_VALUE);
+    }
+  }
 
   /**
    * Leader to executor or lease loop: the registration has ended. Discard its activations and

@@ -262,6 +262,10 @@ final class HostAccess {
         : null;
   }
 
+  long getEffectBytes() {
+    return effectBytes;
+  }
+
   void applyEffects() {
     for (int index = 0; index < effects.size(); index++) {
       if (!isDiscarded(index)) {

@@ -15,6 +15,7 @@ import dev.leasehold.script.PlanResult;
 import dev.leasehold.script.ScriptHost;
 import dev.leasehold.script.ScriptInstance;
 import dev.leasehold.script.StepResult;
+import dev.leasehold.script.StoreConstraints;
 import dev.leasehold.script.SuspendedHandler;
 import dev.leasehold.script.replay.LogEntry;
 import dev.leasehold.script.replay.StepInput;
@@ -52,6 +53,7 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
 
   private int stateVersion;
   private long nextHandlerId = 1;
+  private StoreConstraints storeConstraints = StoreConstraints.NONE;
 
   /** Another instance may be using it, unless {@link #hasDelta}. */
   private @Nullable DeltaBuffer delta;
@@ -539,6 +541,15 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
     return new PlanResult(step.legs, step.failure, step.limitExceeded);
   }
 
+  @Override
+  public void setStoreConstraints(StoreConstraints constraints) {
+    storeConstraints = constraints;
+  }
+
+  long getMaxTurnBytes() {
+    return storeConstraints.getMaxTurnBytes();
+  }
+
   private Step runStep(Handler handler, StepInput input, ScriptHost host) {
     Step step = new Step(this, getTree(), handler, input, new HostAccess(host));
     step.run();
@@ -560,7 +571,7 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
       if (handler.id == 0) {
         var suspension =
             new LogEntry.Suspension(
-                nextHandlerId,
+                Math.max(nextHandlerId, storeConstraints.getMinHandlerId()),
                 handler.releaseNumber,
                 handler.invocation,
                 host.createAttachment(),

@@ -885,6 +885,13 @@ final class Step implements StepTrace.Observer {
     if (hostAccess.isReplay()) {
       return;
     }
+    long turnBytes =
+        hostAccess.getEffectBytes() + changes.length + (result == null ? 0 : result.length);
+    if (turnBytes > instance.getMaxTurnBytes()) {
+      throw new MemoryLimitError(
+          "The changes, messages and result of the turn have %d bytes; the store nodes' heaps allow %d. Use several turns, or larger heaps"
+              .formatted(turnBytes, instance.getMaxTurnBytes()));
+    }
     String violation = hostAccess.checkGrowth(stateGrowthBytes);
     if (violation == null
         && !isHandlerFinished()

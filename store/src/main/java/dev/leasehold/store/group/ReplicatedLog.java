@@ -37,6 +37,11 @@ public interface ReplicatedLog {
     return new StoreTime(getMajorityTimeMillis(), 0);
   }
 
+  /** Returns the size of the largest entry that every replica's heap can take, also as leader. */
+  default long getMaxEntryBytes() {
+    return Long.MAX_VALUE;
+  }
+
   /** Asks another replica to take over. Does nothing if there is none. */
   void transferLeadership();
 

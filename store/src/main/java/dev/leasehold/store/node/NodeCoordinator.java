@@ -192,7 +192,8 @@ public final class NodeCoordinator implements PeerTransport.Handler {
         membership.listMembers(),
         listReplicas(),
         getLocalDisk(),
-        directory.isDataLossAccepted());
+        directory.isDataLossAccepted(),
+        Runtime.getRuntime().maxMemory());
   }
 
   @Override

@@ -38,9 +38,10 @@ public sealed interface PeerMessage {
       List<StoreMember> members,
       List<ReplicaStatus> replicas,
       @Added @Nullable DiskStatus disk,
-      @Added boolean isDataLossAccepted)
+      @Added boolean isDataLossAccepted,
+      @Added long heapBytes)
       implements PeerMessage {
-    /** Creates a status that says nothing about the disk. */
+    /** Creates a status that says nothing about the disk and the heap. */
     public NodeStatus(
         String clusterId,
         int shardCount,
@@ -66,7 +67,8 @@ public sealed interface PeerMessage {
           members,
           replicas,
           null,
-          false);
+          false,
+          0);
     }
 
     public @Nullable ReplicaStatus findReplica(int groupId) {

@@ -218,6 +218,11 @@ final class LeaderLog implements ReplicatedLog {
   }
 
   @Override
+  public long getMaxEntryBytes() {
+    return leadership.getMaxEntryBytes();
+  }
+
+  @Override
   public void transferLeadership() {
     if (isActive) {
       leadership.resignLeadership();

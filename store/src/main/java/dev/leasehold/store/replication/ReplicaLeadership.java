@@ -8,6 +8,7 @@ import dev.leasehold.store.group.GroupHost;
 import dev.leasehold.store.group.StoreTime;
 import dev.leasehold.store.peer.PeerMessage;
 import dev.leasehold.store.peer.ReplicaStatus;
+import dev.leasehold.store.peer.StoreMember;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
@@ -27,6 +28,14 @@ public final class ReplicaLeadership {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaLeadership.class);
   private static final long RESIGNATION_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final long CATCH_UP_CHECK_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** A leader holds an entry's commands, its encoding and its compressed form. */
+  private static final int LEADER_COPY_COUNT = 3;
+
+  /** JRaft copies an entry into a request, and the transport that into a frame. */
+  private static final int COPIES_PER_FOLLOWER = 2;
+
+  private static final int ENTRY_HEAP_PERCENT = 76;
 
   private final ReplicaExecutor executor;
   private final ReplicaFiles files;
@@ -216,6 +225,20 @@ public final class ReplicaLeadership {
               : context.transport().estimateTimeMillis(name);
     }
     return StoreTime.computeMedian(times);
+  }
+
+  long getMaxEntryBytes() {
+    List<String> voters = getVoters();
+    long heapBytes =
+        context.transport().listStatuses().stream()
+            .filter(peer -> voters.contains(peer.name()) && peer.heapBytes() > 0)
+            .mapToLong(PeerMessage.NodeStatus::heapBytes)
+            .reduce(Runtime.getRuntime().maxMemory(), Math::min);
+    // A smaller group can grow, and needs the same reserve for its checkpoints.
+    int copyCount =
+        LEADER_COPY_COUNT
+            + COPIES_PER_FOLLOWER * (Math.max(StoreMember.MIN_REPLICA_COUNT, voters.size()) - 1);
+    return heapBytes / 100 * ENTRY_HEAP_PERCENT / copyCount;
   }
 
   List<String> getVoters() {

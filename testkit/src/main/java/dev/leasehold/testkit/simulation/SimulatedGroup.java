@@ -38,6 +38,7 @@ final class SimulatedGroup {
   private @Nullable Term current;
   private long termNumber;
   private long commitDelayNanos;
+  long maxEntryBytes = Long.MAX_VALUE;
   private long maxFollowerLagNanos;
   private Predicate<String> mayLead = _ -> true;
 
@@ -220,6 +221,11 @@ final class SimulatedGroup {
     @Override
     public void confirmLeadership(Runnable callback) {
       awaitQuorum(drawRoundTripNanos(), callback);
+    }
+
+    @Override
+    public long getMaxEntryBytes() {
+      return maxEntryBytes;
     }
 
     @Override

@@ -28,6 +28,10 @@ class AcceptedDataLossTest extends ScriptedClusterTestBase {
           methods: {
             post(ctx, { to, token }) { ctx.send(to, "receive", token); },
             publish(ctx, length) { ctx.publish("news", "x".repeat(length)); },
+            ask: (ctx, { to, token }) => ctx.call(to, "echoLater", token),
+            async echoLater(ctx, token) { await ctx.sleep(8_000); return token; },
+            async store(ctx, request) { ctx.state.received.push(await ctx.call(ctx.id, "ask", request)); },
+            start(ctx, request) { ctx.send(ctx.id, "store", request); },
             receive(ctx, token) { ctx.state.received.push(token); },
           },
           queries: { listReceived: (ctx) => ctx.state.received },
@@ -79,6 +83,18 @@ class AcceptedDataLossTest extends ScriptedClusterTestBase {
       assertThat(callMethod(feedId, "read", "{'from':%d,'to':%d}".formatted(offset, offset + 1)))
           .startsWith(isLost.get(offset) ? "null" : "[");
     }
+  }
+
+  @Test
+  void newHandlerDoesNotGetTheResponseToALostOne() {
+    var survivor = new SimulatedBackup(cluster).takeBackup().getFirst();
+    callMethod(SENDER, "start", "{'to':'%s','token':'lost'}".formatted(RECEIVER));
+    cluster.runFor(Duration.ofSeconds(1));
+    recoverShard(0, survivor);
+
+    callMethod(SENDER, "start", "{'to':'%s','token':'new'}".formatted(RECEIVER));
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(callMethod(SENDER, "listReceived", "{}")).isEqualTo("['new']");
   }
 
   private void restartWithAcceptedLoss() {

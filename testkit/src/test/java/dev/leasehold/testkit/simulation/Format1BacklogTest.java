@@ -31,9 +31,29 @@ class Format1BacklogTest extends ScriptedClusterTestBase {
     byte[] payload = new byte[200_000];
     payload[0] = ChainRoot.RESULT;
     var send = new TurnRecord.OutgoingMessage(List.of("box/receiver"), payload);
-    var record = new TurnRecord("box/sender", 1, 1, 1, TurnInput.NONE, 0, 0, new byte[0], Collections.nCopies(MESSAGE_COUNT, send), List.of(), List.of(), null);
-    List<Command> commands = List.of(new Command.Register("old"), new Command.Acquire(registrationId, List.of("box/sender")), new Command.Version1Batch(registrationId, 1, TurnRecord.CODEC.encode(record)));
-    cluster.shards.getFirst().commitBetweenTerms(Command.Entry.CODEC.encode(new Command.Entry(1, commands)));
+    var record =
+        new TurnRecord(
+            "box/sender",
+            1,
+            1,
+            1,
+            TurnInput.NONE,
+            0,
+            0,
+            new byte[0],
+            Collections.nCopies(MESSAGE_COUNT, send),
+            List.of(),
+            List.of(),
+            null);
+    List<Command> commands =
+        List.of(
+            new Command.Register("old"),
+            new Command.Acquire(registrationId, List.of("box/sender")),
+            new Command.Version1Batch(registrationId, 1, TurnRecord.CODEC.encode(record)));
+    cluster
+        .shards
+        .getFirst()
+        .commitBetweenTerms(Command.Entry.CODEC.encode(new Command.Entry(1, commands)));
     cluster.startNode("worker-1");
 
     ShardResponse.Status status = getStatus();
@@ -45,7 +65,8 @@ class Format1BacklogTest extends ScriptedClusterTestBase {
   }
 
   private static boolean hasNewWorker(ShardResponse.Status status) {
-    return status.registrations().stream().anyMatch(registration -> registration.workerName().equals("worker-1"));
+    return status.registrations().stream()
+        .anyMatch(registration -> registration.workerName().equals("worker-1"));
   }
 
   private ShardResponse.Status getStatus() {

@@ -79,6 +79,17 @@ class OutputBudgetTest extends ScriptedClusterTestBase {
     assertThat(cluster.inputBudget.tryAcquireBytes(0)).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"setText", "download", "broadcast"})
+  void turnFailsIfTheHeapsOfTheStoreCannotTakeIt(String method) {
+    cluster.shards.getFirst().maxEntryBytes = 1_000_000;
+    cluster.shards.getFirst().deposeLeader(1);
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(callMethod("box/1", method, "['box/1']")).contains("heaps allow 1000000");
+    callMethod("box/1", "receive", "{}");
+    assertThat(callMethod("box/1", "getCount", "{}")).isEqualTo("1");
+  }
+
   @Test
   void broadcastIsEncodedAsTheConnectionDrains() {
     List<String> ids = IntStream.range(0, 28).mapToObj(index -> "box/" + index).toList();

@@ -290,6 +290,7 @@ final class ActivationDriver implements Scheduler.Tasks {
     boolean isFirstBinding = activation.getType() == null;
     TypeBinding type = releases.findType(selectedNumber, activation.objectId);
     activation.bindType(activeNumber, type);
+    activation.getScript().setStoreConstraints(activation.registration);
     if (activation.mailbox.hasHeldInput()) {
       activation.resumeHeldInputs(clock.getNanoTime());
     }

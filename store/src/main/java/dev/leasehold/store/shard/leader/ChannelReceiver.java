@@ -133,12 +133,13 @@ final class ChannelReceiver {
   }
 
   private void sendAcknowledgements() {
-    if (heldTransfers != null ) {
+    if (heldTransfers != null) {
       return;
     }
     for (Channel channel : channels) {
       // The shard's own outbox is on the same disk, and no worker registers before it has drained.
-if (channel.needsAcknowledgement && (!backpressure.isInboxFull() || channel.equals(channels[term.shardId]))) {
+      if (channel.needsAcknowledgement
+          && (!backpressure.isInboxFull() || channel.equals(channels[term.shardId]))) {
         channel.needsAcknowledgement = false;
         channel.links.forEach(
             link -> link.send(new ChannelMessage.Acknowledgement(channel.committedEnd)));
