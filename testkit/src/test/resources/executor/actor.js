@@ -104,6 +104,10 @@ export default defineObject({
       await created;
     },
     destroy: (ctx) => ctx.destroy(),
+    destroyAndMint: (ctx) => ctx.destroy().then(() => ctx.balances.mint("gold", 5)),
+    createItem: (ctx, { id }) => ctx.create(id, {}, { holder: ctx.id }),
+    mintInDestruction: (ctx, { holder }) =>
+      ctx.exchange(() => ({ destroys: [{ item: ctx.id, holder }], commit: () => ctx.balances.mint("gold", 5) })),
     fillTable(ctx, { from, count, value }) {
       for (let key = from; key < from + count; key++) ctx.state.table.set(`${key}`, { value });
     },

@@ -36,6 +36,11 @@ public interface ScriptHost {
 
   LedgerView getLedger();
 
+  /** Returns whether the object has ended while the handler continues. */
+  default boolean isDestroyed() {
+    return false;
+  }
+
   /** Returns the IDs of {@code ctx.sessions}. */
   default List<String> listSessionIds() {
     return List.of();

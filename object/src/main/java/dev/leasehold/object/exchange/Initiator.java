@@ -410,7 +410,7 @@ final class Initiator {
     if (ownSettlement != null) {
       participant.recordSettlement(ownSettlement, host.findPlayer(exchange.request.operation()));
     }
-    if (exchange.request.kind() == Kind.DESTROY || Plans.destroysObject(legs, objectId)) {
+    if (exchange.request.kind() == Kind.DESTROY || legs.destroysObject(objectId)) {
       participant.destroyObject();
     }
     if (host.publishesLedger()) {

@@ -122,7 +122,7 @@ final class Participant {
       applyLegs(objectId, ledger, settlement);
       recordSettlement(settlement, player);
     }
-    if (Plans.destroysObject(lockedShare, objectId)) {
+    if (lockedShare.destroysObject(objectId)) {
       destroyObject();
     }
     sendReply(settlement.id(), new ExchangeMessage.Settled(settlement.id().sequence()));

@@ -250,15 +250,6 @@ final class Plans {
     return false;
   }
 
-  static boolean destroysObject(Legs legs, String objectId) {
-    for (ObjectLeg leg : legs.objectLegs()) {
-      if (leg instanceof ObjectLeg.Destruction && leg.item().equals(objectId)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   /** Returns the creation in one participant's {@code share}, which is its only leg, or null. */
   static ObjectLeg.@Nullable Creation findCreation(Legs share) {
     return !share.objectLegs().isEmpty()

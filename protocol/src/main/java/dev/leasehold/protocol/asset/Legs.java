@@ -16,4 +16,13 @@ public record Legs(
   public Legs(List<Move> moves, List<Transfer> transfers, List<Requirement> requirements) {
     this(moves, transfers, requirements, List.of());
   }
+
+  public boolean destroysObject(String objectId) {
+    for (ObjectLeg leg : objectLegs) {
+      if (leg instanceof ObjectLeg.Destruction && leg.item().equals(objectId)) {
+        return true;
+      }
+    }
+    return false;
+  }
 }

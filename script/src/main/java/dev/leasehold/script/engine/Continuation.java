@@ -74,6 +74,9 @@ final class Continuation {
     /** Whether it is an exchange whose commit is saved. */
     boolean isCommitted;
 
+    /** Whether the latest plan destroys the handler's own object. */
+    boolean destroysInitiator;
+
     /** Whether the cleanups of a failed step began it, or the code that follows them. */
     boolean continuesCleanup;
 

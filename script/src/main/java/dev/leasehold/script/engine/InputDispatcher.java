@@ -130,6 +130,7 @@ final class InputDispatcher {
             "plan",
             step.release.realm.callFunction(requireNonNull(exchange.plan), Values.UNDEFINED));
     step.legs = new LegsReader(step).readLegs(exchange.latestTerms);
+    exchange.destroysInitiator = step.legs.destroysObject(step.instance.objectId);
   }
 
   private static void runCommit(Step step, Continuation.Operation exchange) {

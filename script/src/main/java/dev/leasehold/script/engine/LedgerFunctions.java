@@ -5,6 +5,7 @@ import dev.leasehold.script.LedgerView;
 import dev.leasehold.script.graal.PropertyKey;
 import dev.leasehold.script.graal.Realm;
 import dev.leasehold.script.graal.Values;
+import dev.leasehold.script.replay.StepInput;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds {@code ctx.holder}, {@code ctx.inventory} and {@code ctx.balances}. */
 final class LedgerFunctions {
+  private static final long DESTROYED_CAPACITY = Long.MAX_VALUE;
+
   private static final int MAX_CURRENCY_LENGTH = 64;
   private static final Pattern CURSOR_SYNTAX = Pattern.compile("[0-9a-f]{8}([0-9a-f]{1,15})");
   private static final PropertyKey TYPE = new PropertyKey("type");
@@ -244,9 +247,25 @@ final class LedgerFunctions {
 
   private static Object mintAmount(Step step, String currency, long amount) {
     step.requireWritable("ctx.balances.mint");
+    boolean destroysObject =
+        step.input instanceof StepInput.Commit && step.getExchange().destroysInitiator;
+    // One observation covers both checks, so that the logs of earlier versions replay.
     long capacity =
-        step.hostAccess.observeNumber(host -> host.getLedger().getBalanceCapacity(currency));
-    if (amount > capacity - step.hostAccess.getBalanceChange(currency)) {
+        step.hostAccess.observeNumber(
+            host ->
+                destroysObject || host.isDestroyed()
+                    ? DESTROYED_CAPACITY
+                    : host.getLedger().getBalanceCapacity(currency));
+    if (capacity == DESTROYED_CAPACITY) {
+      throw Values.createTypeError(
+          "Cannot mint "
+              + amount
+              + " "
+              + currency
+              + ", because "
+              + step.instance.objectId
+              + " is destroyed");
+    } else if (amount > capacity - step.hostAccess.getBalanceChange(currency)) {
       throw Values.createRangeError(
           "Minting "
               + amount

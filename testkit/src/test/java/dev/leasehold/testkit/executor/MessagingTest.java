@@ -47,6 +47,22 @@ class MessagingTest extends ExecutorTestBase {
   }
 
   @Test
+  void destroyedObjectCannotMint() {
+    assertThat(awaitFailure(submitCall("actor/a", "destroyAndMint", "{}")).message())
+        .contains("Cannot mint 5 gold", "actor/a");
+  }
+
+  @Test
+  void commitCannotMintIfItsExchangeDestroysTheObject() {
+    call("actor/a", "createItem", "{'id':'actor/item'}");
+    assertThat(
+            awaitFailure(submitCall("actor/item", "mintInDestruction", "{'holder':'actor/a'}"))
+                .message())
+        .contains("Cannot mint 5 gold");
+    assertThat(inspect("actor/item").get("balances")).isEmpty();
+  }
+
+  @Test
   void destroyedIdIsNotReusedAfterItsRelease() {
     call("actor/a", "destroy", "{}");
     cluster.runFor(Duration.ofSeconds(5));

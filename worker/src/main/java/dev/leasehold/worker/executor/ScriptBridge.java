@@ -152,6 +152,11 @@ final class ScriptBridge implements ScriptHost {
   }
 
   @Override
+  public boolean isDestroyed() {
+    return turn.getActivation().isDestroyed();
+  }
+
+  @Override
   public LedgerView getLedger() {
     return getAgent().getLedger().getScriptView();
   }
