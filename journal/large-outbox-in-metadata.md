@@ -12,8 +12,7 @@ in memory, and deletes the key when the chunk is trimmed. The format is unchange
 
 **Cost.** Such a checkpoint copies the new chunks on the sequencer. After a restart the outbox counts as congested until they have drained.
 
-**Open.** Checkpoints of earlier releases keep their single values: the outboxes up to 0.3.0, and the messages of format 2. `StorageView`
-returns a value as one array, so even a conversion would need that much heap.
+**Earlier formats.** Format 2 has all messages in one value. If that exceeds half of their memory limit, a starting node moves them to disk, decoding one batch
+at a time. The encoded value must still fit into the heap once, because RocksDB's Java API returns it whole. So must the outboxes of 0.3.0 and earlier, which are also decoded.
 
-**Tests.** `OutboxTest.checkpointKeepsALargeOutboxOutOfTheMetadata`. `SmallHeapTest` covers the conversion at a node's start, and has the
-open case as an expected failure.
+**Tests.** `OutboxTest.checkpointKeepsALargeOutboxOutOfTheMetadata`. `SmallHeapTest` covers the conversions at a node's start.

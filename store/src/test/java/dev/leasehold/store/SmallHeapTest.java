@@ -18,7 +18,6 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node opens the checkpoint of one with a larger heap. */
 class SmallHeapTest {
@@ -52,10 +51,6 @@ class SmallHeapTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "A checkpoint of format 2 has all messages in one value, which is loaded whole on any heap",
-      withExceptions = AssertionError.class)
   void loadsOnlyPartOfTheMessagesOfFormat2() throws Exception {
     assertLoadsWithinLimit(
         writer ->

@@ -1,5 +1,6 @@
 package dev.leasehold.store.shard.state;
 
+import dev.leasehold.protocol.codec.ByteReader;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.shard.TurnInput;
 import dev.leasehold.store.group.StorageView;
@@ -27,6 +28,9 @@ public final class RecentMessagePages {
   record Root(long lastPosition, SpillWriter.Totals stored, List<Row> lastPage) {
     static final Codec<Root> CODEC = Codec.of(Root.class);
   }
+
+  /** The beginning of an encoded {@link Root}, which its rows follow. */
+  private record RootHeader(long lastPosition, SpillWriter.Totals stored, int rowCount) {}
 
   /** The rows of one batch are consecutive, and in one page. */
   private record Page(List<Row> rows) {
@@ -90,7 +94,7 @@ public final class RecentMessagePages {
 
   /**
    * Turns the oldest pages of a checkpoint into rows of {@link StoredMessages}, until the others
-   * take at most {@code maxBytes} of memory. It holds one page at a time.
+   * take at most {@code maxBytes} of memory. It decodes one page at a time.
    */
   public static void spillExcessPages(StorageView view, StorageWriter writer, long maxBytes) {
     byte[] rootValue = view.get(KEY);
@@ -102,11 +106,14 @@ public final class RecentMessagePages {
         view,
         (_, value) ->
             pageBytes.add(readBatches(value).stream().mapToLong(MessageBatch::getByteCount).sum()));
-    long excessBytes = pageBytes.longStream().sum() - maxBytes;
+    // Decoded messages take more memory than their rows.
+    boolean spillsLastPage = rootValue.length > Math.max(PAGE_BYTES, maxBytes / 2);
+    long excessBytes = spillsLastPage ? Long.MAX_VALUE : pageBytes.longStream().sum() - maxBytes;
     if (excessBytes <= 0) {
       return;
     }
-    Root root = Root.CODEC.decode(rootValue);
+    ByteReader input = new ByteReader(rootValue);
+    RootHeader root = Codec.of(RootHeader.class).read(input);
     SpillWriter spillWriter = new SpillWriter(root.stored(), new Long2LongOpenHashMap());
     long[] remainingBytes = {excessBytes};
     var sizes = pageBytes.iterator();
@@ -118,9 +125,32 @@ public final class RecentMessagePages {
           remainingBytes[0] -= sizes.nextLong();
           return remainingBytes[0] > 0;
         });
+    List<Row> rows = new ArrayList<>();
+    Runnable spillRows =
+        () -> {
+          spillWriter.writeChanges(writer, Map.of(), readBatches(rows), /* generation= */ 1);
+          rows.clear();
+        };
+    Codec<Row> rowCodec = Codec.of(Row.class);
+    for (int index = 0; index < root.rowCount(); index++) {
+      Row row = rowCodec.read(input);
+      if (spillsLastPage
+          && !rows.isEmpty()
+          && row.content().length > 0
+          && !isSameBatch(rows.getLast().id(), row.id())) {
+        spillRows.run();
+      }
+      rows.add(row);
+    }
+    if (spillsLastPage) {
+      spillRows.run();
+    }
     writer.put(
-        KEY,
-        Root.CODEC.encode(new Root(root.lastPosition(), spillWriter.getTotals(), root.lastPage())));
+        KEY, Root.CODEC.encode(new Root(root.lastPosition(), spillWriter.getTotals(), rows)));
+  }
+
+  private static boolean isSameBatch(TurnInput.MessageId first, TurnInput.MessageId second) {
+    return first.sourceId() == second.sourceId() && first.batchNumber() == second.batchNumber();
   }
 
   /** Visits the messages of one entry with the prefix {@link StorageKeys#RECENT_MESSAGES}. */
@@ -137,9 +167,13 @@ public final class RecentMessagePages {
   }
 
   private static List<MessageBatch> readBatches(byte[] page) {
+    return readBatches(Page.CODEC.decode(page).rows());
+  }
+
+  private static List<MessageBatch> readBatches(List<Row> rows) {
     List<MessageBatch> batches = new ArrayList<>();
     readRows(
-        Page.CODEC.decode(page).rows(),
+        rows,
         (batch, index, position) -> {
           if (index == 0) {
             batches.add(batch);
@@ -160,9 +194,7 @@ public final class RecentMessagePages {
       }
       builder.addMessage(row.id().index(), row.target());
       TurnInput.MessageId next = index + 1 < rows.size() ? rows.get(index + 1).id() : null;
-      if (next == null
-          || next.sourceId() != row.id().sourceId()
-          || next.batchNumber() != row.id().batchNumber()) {
+      if (next == null || !isSameBatch(next, row.id())) {
         MessageBatch batch = builder.build(row.id().sourceId(), row.id().batchNumber());
         for (int offset = 0; offset < batch.size; offset++) {
           visitor.visitMessage(batch, offset, rows.get(index + 1 - batch.size + offset).position());
