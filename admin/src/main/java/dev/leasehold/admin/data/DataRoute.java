@@ -52,6 +52,11 @@ public record DataRoute<Q, R>(String name, Codec<Q> requestCodec, Codec<R> respo
       defineRoute("import-objects", ShardRequest.ImportObjects.class, ShardResponse.Imported.class);
   public static final DataRoute<ShardRequest.ReserveIds, ShardResponse.Imported> RESERVE_IDS =
       defineRoute("reserve-ids", ShardRequest.ReserveIds.class, ShardResponse.Imported.class);
+
+  /** Is answered once every destruction that a holder had agreed to has been decided. */
+  public static final DataRoute<ShardRequest.ReserveHolders, ShardResponse.Done> RESERVE_HOLDERS =
+      defineRoute("reserve-holders", ShardRequest.ReserveHolders.class, ShardResponse.Done.class);
+
   public static final DataRoute<ShardRequest.SetImportPhase, ShardResponse.Done> SET_IMPORT_PHASE =
       defineRoute("set-import-phase", ShardRequest.SetImportPhase.class, ShardResponse.Done.class);
   public static final DataRoute<ShardRequest.RenewImportPhase, ShardResponse.Done>

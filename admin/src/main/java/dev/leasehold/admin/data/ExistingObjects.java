@@ -66,7 +66,43 @@ final class ExistingObjects {
    */
   void checkBeforeImport() throws IOException, InterruptedException {
     checkQueues();
-    findObjects();
+    List<String> linkedIds = new ArrayList<>(index.getInventories().keySet());
+    index
+        .getInventories()
+        .values()
+        .forEach(items -> items.forEach(item -> linkedIds.add(item.line.id())));
+    findObjects(linkedIds);
+    checkHolders();
+    checkItemsOfNewHolders(index.getInventories().keySet());
+  }
+
+  /** Keeps the existing holders of new items from being destroyed until {@link #releaseHolders}. */
+  void reserveHolders() throws IOException, InterruptedException {
+    List<String> holders = listExistingHolders().stream().filter(this::hasNewItem).toList();
+    setHoldersReserved(holders, true);
+    findObjects(holders);
+    checkHolders();
+  }
+
+  /** Also releases those that an interrupted run has reserved. */
+  void releaseHolders() throws IOException, InterruptedException {
+    setHoldersReserved(listExistingHolders(), false);
+  }
+
+  private void setHoldersReserved(List<String> holders, boolean isReserved) throws IOException, InterruptedException {
+    client.sendInBatches(
+        DataRoute.RESERVE_HOLDERS, holders, batch -> new ShardRequest.ReserveHolders(batch, isReserved), _ -> {});
+  }
+
+  private List<String> listExistingHolders() {
+    return index.getInventories().keySet().stream().filter(this::containsObject).toList();
+  }
+
+  private boolean hasNewItem(String holder) {
+    return index.getInventory(holder).stream().anyMatch(item -> !containsObject(item.line.id()));
+  }
+
+  private void checkHolders() throws IOException {
     for (Map.Entry<String, List<Entry>> inventory : index.getInventories().entrySet()) {
       String holder = inventory.getKey();
       boolean isDestroyed = destroyedIds.contains(holder);
@@ -83,7 +119,6 @@ final class ExistingObjects {
         }
       }
     }
-    checkItemsOfNewHolders(index.getInventories().keySet());
   }
 
   /**
@@ -155,17 +190,8 @@ final class ExistingObjects {
    * Waits until each holder that existed already lists its imported items, or has passed them on.
    */
   void awaitExistingHolders() throws IOException, InterruptedException {
-    Set<String> holders =
-        index.getInventories().keySet().stream()
-            .filter(this::containsObject)
-            .collect(Collectors.toCollection(LinkedHashSet::new));
-    List<String> holdersWithoutNewItems =
-        holders.stream()
-            .filter(
-                holder ->
-                    index.getInventory(holder).stream()
-                        .allMatch(item -> containsObject(item.line.id())))
-            .toList();
+    Set<String> holders = new LinkedHashSet<>(listExistingHolders());
+    List<String> holdersWithoutNewItems = holders.stream().filter(holder -> !hasNewItem(holder)).toList();
     if (holdersWithoutNewItems.stream().mapToInt(holder -> index.getInventory(holder).size()).sum()
             > MAX_INSPECTED_ITEM_COUNT
         && Auditor.auditWorld(adminClient, progressListener).ok()) {
@@ -179,12 +205,7 @@ final class ExistingObjects {
     }
   }
 
-  private void findObjects() throws IOException, InterruptedException {
-    List<String> linkedIds = new ArrayList<>(index.getInventories().keySet());
-    index
-        .getInventories()
-        .values()
-        .forEach(items -> items.forEach(item -> linkedIds.add(item.line.id())));
+  private void findObjects(List<String> linkedIds) throws IOException, InterruptedException {
     client.sendInBatches(
         DataRoute.FIND_OBJECTS,
         linkedIds,

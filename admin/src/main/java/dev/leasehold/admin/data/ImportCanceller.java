@@ -11,7 +11,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
-/** Releases the IDs that interrupted imports have reserved. */
+/** Releases the IDs and the existing holders that interrupted imports have reserved. */
 public final class ImportCanceller {
   /**
    * The {@code reservedHolders} stay reserved, because imported items name them as their holder. So
@@ -26,10 +26,14 @@ public final class ImportCanceller {
       throws IOException, InterruptedException {
     Set<String> reservedIds = ConcurrentHashMap.newKeySet();
     Set<String> holders = ConcurrentHashMap.newKeySet();
+    Set<String> existingHolders = ConcurrentHashMap.newKeySet();
     Auditor.auditWorld(
         client,
         progressListener,
         (header, log) -> {
+          if ((header.flags() & ObjectFlags.HOLDER_RESERVED) != 0) {
+            existingHolders.add(header.objectId());
+          }
           String holder = log.getExchanges().getLedger().getHolder();
           if ((header.flags() & ObjectFlags.IMPORT_RESERVED) != 0) {
             reservedIds.add(header.objectId());
@@ -46,7 +50,10 @@ public final class ImportCanceller {
             .sorted()
             .toList();
     feeds.forEach(reservedIds::remove);
-    new DataClient(client)
+    DataClient dataClient = new DataClient(client);
+    dataClient.sendInBatches(
+        DataRoute.RESERVE_HOLDERS, List.copyOf(existingHolders), batch -> new ShardRequest.ReserveHolders(batch, false), _ -> {});
+    dataClient
         .sendInBatches(
             DataRoute.RESERVE_IDS,
             List.copyOf(reservedIds),

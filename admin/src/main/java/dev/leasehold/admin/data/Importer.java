@@ -232,6 +232,7 @@ public final class Importer {
 
   /** Creates the objects. When it returns, they are durable. */
   Result writeObjects() throws IOException, InterruptedException {
+    existing.reserveHolders();
     Progress progress =
         new Progress(progressListener, "Imported", "of " + index.size() + " objects");
     Map<Integer, List<Entry>> laterStages =
@@ -255,6 +256,7 @@ public final class Importer {
       }
     }
     existing.awaitExistingHolders();
+    existing.releaseHolders();
     return new Result(index.size() - skippedIds.size(), skippedIds.stream().sorted().toList());
   }
 

@@ -45,6 +45,7 @@ public final class AssetLedger implements LedgerView {
 
   // Collections are null until they are needed, because most objects hold nothing.
   private @Nullable Inventory inventory;
+  private boolean awaitsImportedItems;
   private @Nullable Set<String> reservedItems;
   private @Nullable Balances balances;
   private @Nullable List<UnwrittenChange> unwrittenChanges;
@@ -267,9 +268,18 @@ public final class AssetLedger implements LedgerView {
     updateCounts();
   }
 
-  /** Returns whether this object has no item and no balance, reserved ones included. */
+  /** Records that an import will add items. This is not saved, because the header has it. */
+  public void expectImportedItems() {
+    awaitsImportedItems = true;
+  }
+
+  public boolean awaitsImportedItems() {
+    return awaitsImportedItems;
+  }
+
+  /** Returns whether this object has no item and no balance, reserved and imported ones included. */
   public boolean holdsNothing() {
-    return (inventory == null || inventory.size() == 0)
+    return !awaitsImportedItems && (inventory == null || inventory.size() == 0)
         && collectAmounts(Balances.Balance::total).isEmpty();
   }
 

@@ -44,6 +44,9 @@ public final class ObjectFlags {
   /** Status: the object runs no script, because the active release cannot migrate its state. */
   public static final int MIGRATION_FAILED = 1 << 10;
 
+  /** Set by the shard alone: an import will give the object items, so it must not be destroyed. */
+  public static final int HOLDER_RESERVED = 1 << 12;
+
   public static final int STATUS_MASK =
       EXISTS | TICKING | OPEN_WORK | DESTROYED | PROBING | MIGRATION_FAILED;
 

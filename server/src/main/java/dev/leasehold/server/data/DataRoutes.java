@@ -25,7 +25,7 @@ public final class DataRoutes {
   private DataRoutes() {}
 
   public static void register(Routes routes, ClusterAccess cluster, ObjectCaller caller) {
-    new ImportRoutes(cluster).register(routes);
+    new ImportRoutes(cluster, caller).register(routes);
     new CutRoutes(cluster).register(routes);
     addBinaryRoute(
         routes,

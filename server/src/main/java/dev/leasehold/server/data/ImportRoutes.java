@@ -1,5 +1,11 @@
 package dev.leasehold.server.data;
 
+import java.util.concurrent.CompletableFuture;
+import java.nio.charset.StandardCharsets;
+import dev.leasehold.protocol.shard.GatewayMessage;
+import dev.leasehold.protocol.object.ObjectRequest;
+import dev.leasehold.protocol.shard.ObjectFlags;
+import dev.leasehold.gateway.admin.ObjectCaller;
 import dev.leasehold.admin.data.DataRoute;
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.gateway.admin.ClusterAccess;
@@ -30,8 +36,10 @@ final class ImportRoutes {
   private final ClusterAccess cluster;
   private final ControlClient control;
   private final ShardRequests shards;
+  private final ObjectCaller caller;
 
-  ImportRoutes(ClusterAccess cluster) {
+  ImportRoutes(ClusterAccess cluster, ObjectCaller caller) {
+    this.caller = caller;
     this.cluster = cluster;
     this.control = cluster.getControl();
     this.shards = new ShardRequests(cluster);
@@ -44,6 +52,7 @@ final class ImportRoutes {
         batch -> CheckedBatch.checkLines(batch, selectRelease(batch)));
     DataRoutes.addBinaryRoute(routes, DataRoute.FIND_OBJECTS, this::findObjects);
     DataRoutes.addBinaryRoute(routes, DataRoute.FIND_IMPORT_CONFLICTS, this::findConflicts);
+    DataRoutes.addBinaryRoute(routes, DataRoute.RESERVE_HOLDERS, this::reserveHolders);
     DataRoutes.addBinaryRoute(routes, DataRoute.IMPORT_LINES, this::importLines);
     DataRoutes.addBinaryRoute(routes, DataRoute.IMPORT_OBJECTS, this::importObjects);
     DataRoutes.addBinaryRoute(routes, DataRoute.READ_RELEASE, _ -> fetchRelease());
@@ -103,6 +112,40 @@ final class ImportRoutes {
         .names()
         .forEach(name -> cluster.applyChange(new ControlChange.SetMethodDisabled(name, true)));
     return new ShardResponse.Done();
+  }
+
+  private ShardResponse.Done reserveHolders(ShardRequest.ReserveHolders request) {
+    shards.sendByObjectId(
+        request.objectIds(),
+        objectId -> objectId,
+        objectIds -> new ShardRequest.ReserveHolders(objectIds, request.isReserved()));
+    if (request.isReserved()) {
+      findObjects(new ShardRequest.FindObjects(request.objectIds())).objects().stream()
+          .filter(object -> (object.header().flags() & ObjectFlags.OPEN_WORK) != 0)
+          .map(object -> awaitUnlock(object.header().objectId()))
+          .toList()
+          .forEach(CompletableFuture::join);
+    }
+    return new ShardResponse.Done();
+  }
+
+  /** An object that an exchange has locked delays every query, even one that its type lacks. */
+  private CompletableFuture<?> awaitUnlock(String objectId) {
+    var query = new ObjectRequest.Invoke("leasehold:absent", "null".getBytes(StandardCharsets.UTF_8), null, /* isFromPlayer= */ false);
+    return caller
+        .callObject(objectId, query, GatewayMessage.CallMode.READ, null)
+        .handle(
+            (_, error) -> {
+              if (error == null
+                  || (error.getCause() instanceof ApiException answer
+                      && (answer.getCode() == ErrorCode.NOT_FOUND || answer.getCode() == ErrorCode.SCRIPT_ERROR))) {
+                return objectId;
+              }
+              throw new ApiException(
+                  ErrorCode.UNAVAILABLE,
+                  "holder " + objectId + " does not answer; an undecided exchange may be destroying it",
+                  error);
+            });
   }
 
   private ShardResponse.ObjectPage findObjects(ShardRequest.FindObjects request) {

@@ -1,5 +1,6 @@
 package dev.leasehold.system;
 
+import java.util.concurrent.FutureTask;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -395,7 +396,11 @@ final class RepairClusterTest {
             () ->
                 importLine(
                     "{'id':'account/ring','state':{},'holder':'account/chest'}",
-                    () -> runCommand("call", "account/chest", "destroyObject").requireSuccess()))
+                    () -> {
+                      assertThat(runCommand("call", "account/chest", "destroyObject").requireFailure()).contains("not_empty");
+                      runCommand("import", "--cancel").requireSuccess();
+                      runCommand("call", "account/chest", "destroyObject").requireSuccess();
+                    }))
         .hasMessageContaining("account/chest was destroyed");
 
     runCommand("audit").requireSuccess();
@@ -403,9 +408,46 @@ final class RepairClusterTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An imported item whose holder is destroyed during the import ends without a holder",
-      withExceptions = AssertionError.class)
+  void importReleasesItsHolders() throws Exception {
+    client.call("account/bag", "getCallId", Map.of(), null);
+    importLine("{'id':'account/coin','state':{},'holder':'account/bag'}", () -> {});
+
+    runCommand("call", "account/coin", "destroyObject").requireSuccess();
+    runCommand("call", "account/bag", "destroyObject").requireSuccess();
+  }
+
+  @Test
+  void importWaitsForAnUndecidedDestructionOfItsHolder() throws Exception {
+    deployWithMethod(
+        "scrapItem: (ctx, { item, payer }) => ctx.exchange(() => ({ destroys: [{ item, holder: ctx.id }], transfers: [{ currency: 'gold', amount: 1, from: payer, to: ctx.id }] }))");
+    client.call("account/owner", "createItem", "account/sack", null);
+    FutureTask<Throwable> itemImport =
+        new FutureTask<>(
+            () -> catchThrowable(() -> importLine("{'id':'account/pearl','state':{},'holder':'account/sack'}", () -> {})));
+    // The plan is undecided until its payer is imported.
+    importLine(
+        "{'id':'account/payer','state':{},'balances':{'gold':1}}",
+        () ->
+            assertThatCode(
+                    () -> {
+                      client.call("account/owner", "sendMessage", Map.of("method", "scrapItem", "args", Map.of("item", "account/sack", "payer", "account/payer")), null);
+                      Polling.awaitCondition(
+                          "the sack has voted",
+                          () -> client.get("/v1/admin/idle").path("openWorkCount").asInt() == 2);
+                      long epoch = client.inspect("account/sack").path("epoch").asLong();
+                      Thread.startVirtualThread(itemImport);
+                      Polling.awaitCondition(
+                          "the import has reserved the sack",
+                          () -> client.inspect("account/sack").path("epoch").asLong() > epoch);
+                    })
+                .doesNotThrowAnyException());
+
+    assertThat(itemImport.get()).hasMessageContaining("holder account/sack was destroyed");
+    runCommand("import", "--cancel").requireSuccess();
+    assertThat(runCommand("inspect", "account/pearl").requireFailure()).contains("not_found");
+  }
+
+  @Test
   void importLeavesNoItemWithoutItsHolder() throws Exception {
     client.call("account/crate", "getCallId", Map.of(), null);
 

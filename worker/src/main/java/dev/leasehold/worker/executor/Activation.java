@@ -54,6 +54,7 @@ final class Activation extends SchedulerEntry {
   final ShardRegistration registration;
   final String objectId;
   final long epoch;
+  private final boolean isReservedHolder;
   final @Nullable Quarantine quarantine;
   final Mailbox mailbox;
   final CostCounter cost = new CostCounter();
@@ -141,6 +142,7 @@ final class Activation extends SchedulerEntry {
     this.mailbox = mailbox;
     objectId = header.objectId();
     epoch = header.epoch();
+    isReservedHolder = (header.flags() & ObjectFlags.HOLDER_RESERVED) != 0;
     quarantine = header.quarantine();
     recordVersion = header.version();
     tickNumber = header.tickNumber();
@@ -169,6 +171,9 @@ final class Activation extends SchedulerEntry {
   void completeLoad(ObjectLog loadedLog) {
     checkState(log == null && !isDiscarded, "load");
     log = loadedLog;
+    if (isReservedHolder) {
+      loadedLog.getExchanges().getLedger().expectImportedItems();
+    }
     for (SuspendedHandler handler : getScript().listHandlers()) {
       if (handler.invocation().kind() == HandlerKind.TICK && !handler.hasReplied()) {
         suspendTick(handler.id());

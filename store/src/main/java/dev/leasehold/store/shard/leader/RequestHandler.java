@@ -111,6 +111,11 @@ final class RequestHandler {
           placement.getImportGate().setPhase(set.importId(), set.phase(), callback);
       case ShardRequest.RenewImportPhase renew ->
           placement.getImportGate().renewPhase(renew.importId(), callback);
+      case ShardRequest.ReserveHolders reserve ->
+          proposeForObjects(
+              reserve.objectIds(),
+              new Command.ReserveHolders(reserve.objectIds(), reserve.isReserved()),
+              callback);
       case ShardRequest.ReserveIds reserve ->
           proposeForObjects(
               reserve.objectIds(),

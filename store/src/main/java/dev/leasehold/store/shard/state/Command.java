@@ -129,6 +129,9 @@ public sealed interface Command {
   @Tag(31)
   record ReserveIds(List<String> objectIds, boolean isReserved) implements Command {}
 
+  @Tag(73)
+  record ReserveHolders(List<String> objectIds, boolean isReserved) implements Command {}
+
   @Tag(32)
   record ImportRuntimeRecords(List<RuntimeRecord> records) implements Command {
     public int estimateBytes() {
