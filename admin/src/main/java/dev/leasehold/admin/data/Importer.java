@@ -117,15 +117,16 @@ public final class Importer {
             || unwrittenBatches.values().stream()
                 .flatMap(batch -> batch.entries().stream())
                 .anyMatch(entry -> entry.line.needsRuntimeFile());
-    Map<String, Integer> removedTypeCounts = new TreeMap<>();
+    Map<String, Integer> mismatchCounts = new TreeMap<>();
     for (Map.Entry<BatchKey, CheckedLines> batch : unwrittenBatches.entrySet()) {
       for (Entry entry : batch.getValue().entries()) {
-        if (!entry.line.hasKnownType()) {
-          // In another file, an unknown type is a typing error.
+        String mismatch = entry.line.releaseMismatch();
+        if (mismatch != null) {
+          // In another file, an unknown type or version is a typing error.
           if (!isExport) {
-            throw entry.createError(ObjectLine.describeMissingType(entry.line.id()));
+            throw entry.createError(mismatch);
           }
-          removedTypeCounts.merge(ObjectIds.getType(entry.line.id()), 1, Integer::sum);
+          mismatchCounts.merge(mismatch, 1, Integer::sum);
         }
         if (entry.line.unknownTimerMethod() != null && !isExport) {
           throw entry.createError(
@@ -143,11 +144,11 @@ public final class Importer {
     if (isExport) {
       checkRuntimeFile();
     }
-    removedTypeCounts.forEach(
-        (type, count) ->
+    mismatchCounts.forEach(
+        (mismatch, count) ->
             progressListener.accept(
-                "warning: the active release has no type '%s'; its %d objects are kept, and run once it is deployed"
-                    .formatted(type, count)));
+                "warning: %s; its %d objects are kept, and run once it is deployed"
+                    .formatted(mismatch, count)));
     index.assignStages();
     existing.checkBeforeImport();
     return index.size();

@@ -42,8 +42,8 @@ public final class InMemoryImport {
             new ImportRelease(manifest));
     for (CheckedBatch.Line line : checked.lines()) {
       Entry entry = new Entry(line, sourceName, index.size() + 1L);
-      if (!line.hasKnownType()) {
-        throw entry.createError(ObjectLine.describeMissingType(line.id()));
+      if (line.releaseMismatch() != null) {
+        throw entry.createError(line.releaseMismatch());
       }
       linesByEntry.put(entry, lines.get(index.size()));
       index.addEntry(entry);

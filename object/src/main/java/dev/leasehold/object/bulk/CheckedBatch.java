@@ -18,7 +18,7 @@ public record CheckedBatch(List<Line> lines, @Nullable String error) {
       String id,
       @Nullable String holder,
       long moveCount,
-      boolean hasKnownType,
+      @Nullable String releaseMismatch,
       boolean needsRuntimeFile,
       @Nullable String originDigest,
       @Nullable String unknownTimerMethod) {}
@@ -31,13 +31,12 @@ public record CheckedBatch(List<Line> lines, @Nullable String error) {
         ObjectLine object = ObjectLineParser.parseLine(line.json());
         ReleaseManifest manifest = release.selectManifest(object);
         object.buildObject(manifest, List.of(), false, ObjectHistory.NONE);
-        boolean hasKnownType = manifest.findType(ObjectIds.getType(object.id())) != null;
         checked.add(
             new Line(
                 object.id(),
                 object.holder(),
                 object.moveCount(),
-                hasKnownType,
+                object.findReleaseMismatch(manifest),
                 object.needsRuntimeFile(),
                 object.computeOriginDigest(),
                 object.findUnknownTimerMethod(manifest)));

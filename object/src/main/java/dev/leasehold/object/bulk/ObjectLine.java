@@ -59,7 +59,7 @@ public record ObjectLine(
    * Builds the stored object. Its type may be missing from {@code manifest} if it has a {@code
    * stateVersion}.
    *
-   * @throws IllegalArgumentException if the release cannot run it, or its state cannot be saved
+   * @throws IllegalArgumentException if it has neither, or its state cannot be saved
    */
   public ShardRequest.ImportedObject buildObject(
       ReleaseManifest manifest,
@@ -69,11 +69,6 @@ public record ObjectLine(
     TypeManifest type = manifest.findType(ObjectIds.getType(id));
     if (type == null && stateVersion == 0) {
       throw new IllegalArgumentException(describeMissingType(id));
-    }
-    if (type != null && stateVersion > type.stateVersion()) {
-      throw new IllegalArgumentException(
-          "stateVersion (%d) is above that of type '%s' in the active release (%d)"
-              .formatted(stateVersion, type.name(), type.stateVersion()));
     }
     ObjectLog log = ObjectLog.createEmpty(id);
     log.getScript()
@@ -126,6 +121,18 @@ public record ObjectLine(
     return UUID.nameUUIDFromBytes(state).toString();
   }
 
+  /** Returns why the release cannot run this object, or null. Only an export may have such lines. */
+  @Nullable String findReleaseMismatch(ReleaseManifest manifest) {
+    TypeManifest type = manifest.findType(ObjectIds.getType(id));
+    if (type == null) {
+      return describeMissingType(id);
+    }
+    return stateVersion > type.stateVersion()
+        ? "stateVersion (%d) is above that of type '%s' in the active release (%d)"
+            .formatted(stateVersion, type.name(), type.stateVersion())
+        : null;
+  }
+
   /** Returns a method that a timer names and the object's type lacks, or null. */
   @Nullable String findUnknownTimerMethod(ReleaseManifest manifest) {
     TypeManifest type = manifest.findType(ObjectIds.getType(id));
@@ -140,7 +147,7 @@ public record ObjectLine(
         .orElse(null);
   }
 
-  public static String describeMissingType(String objectId) {
+  private static String describeMissingType(String objectId) {
     return "the active release has no type '" + ObjectIds.getType(objectId) + "'";
   }
 }

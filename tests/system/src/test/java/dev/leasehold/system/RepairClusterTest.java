@@ -282,6 +282,22 @@ final class RepairClusterTest {
   }
 
   @Test
+  void importKeepsExportedObjectAboveTheActiveStateVersion() throws Exception {
+    Path file =
+        Files.writeString(
+            directory.resolve("unreversed.jsonl"),
+            "{'id':'account/unreversed','state':{'level':1},'stateVersion':2,'needsRuntimeFile':true}".replace('\'', '"'));
+
+    CommandResult result = runCommand("import", file, "--skip-runtime-check");
+
+    result.requireSuccess();
+    assertThat(result.error()).contains("warning: stateVersion (2)");
+    runCommand("call", "account/unreversed", "getCallId").requireFailure();
+    assertThat(client.inspect("account/unreversed").at("/state/level").asInt()).isOne();
+    editState("account/unreversed", "{}", "--state-version=1").requireSuccess();
+  }
+
+  @Test
   void importAcceptsTheStateVersionOfACanary() throws Exception {
     Path world = deployWithMethod("unusedMethod() {}");
     Path script = world.resolve("scripts/bank.js");
