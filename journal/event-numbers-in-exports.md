@@ -13,8 +13,14 @@ The runtime file has the offset, and an import raises the cluster's to it. Addin
 later restore would add another, and a few would pass 2^53.
 
 One case stays open. If the old world ran on after the export, the new one reuses those events' numbers, and a subscriber that saw
-them skips as many new events. Raising the numbers at every import would fix that, but give a gap to every subscriber that can now
-resume. Telling the two apart needs a world's identity in each subscription request.
+them skips as many new events. No fix exists while a position is only a number and an import keeps the numbering. If the export
+ends at n, both worlds issue n + 1, and their subscribers then send identical requests. One needs a gap, and the other only n + 2.
+
+| Option | Why not |
+|---|---|
+| Raise the numbers at every import, as a restore does | Every subscriber gets a gap, also after the documented move, in which the old world has stopped |
+| Raise the old world's numbers at every export | An export would change the world that it reads, and give its subscribers a gap |
+| Send a world's identity with each position | `Last-Event-ID` is documented as a number, and applications store only that |
 
 ## Cost
 

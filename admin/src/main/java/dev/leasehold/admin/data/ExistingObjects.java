@@ -89,9 +89,13 @@ final class ExistingObjects {
     setHoldersReserved(listExistingHolders(), false);
   }
 
-  private void setHoldersReserved(List<String> holders, boolean isReserved) throws IOException, InterruptedException {
+  private void setHoldersReserved(List<String> holders, boolean isReserved)
+      throws IOException, InterruptedException {
     client.sendInBatches(
-        DataRoute.RESERVE_HOLDERS, holders, batch -> new ShardRequest.ReserveHolders(batch, isReserved), _ -> {});
+        DataRoute.RESERVE_HOLDERS,
+        holders,
+        batch -> new ShardRequest.ReserveHolders(batch, isReserved),
+        _ -> {});
   }
 
   private List<String> listExistingHolders() {
@@ -191,7 +195,8 @@ final class ExistingObjects {
    */
   void awaitExistingHolders() throws IOException, InterruptedException {
     Set<String> holders = new LinkedHashSet<>(listExistingHolders());
-    List<String> holdersWithoutNewItems = holders.stream().filter(holder -> !hasNewItem(holder)).toList();
+    List<String> holdersWithoutNewItems =
+        holders.stream().filter(holder -> !hasNewItem(holder)).toList();
     if (holdersWithoutNewItems.stream().mapToInt(holder -> index.getInventory(holder).size()).sum()
             > MAX_INSPECTED_ITEM_COUNT
         && Auditor.auditWorld(adminClient, progressListener).ok()) {

@@ -52,13 +52,15 @@ public final class ImportCanceller {
     feeds.forEach(reservedIds::remove);
     DataClient dataClient = new DataClient(client);
     dataClient.sendInBatches(
-        DataRoute.RESERVE_HOLDERS, List.copyOf(existingHolders), batch -> new ShardRequest.ReserveHolders(batch, false), _ -> {});
-    dataClient
-        .sendInBatches(
-            DataRoute.RESERVE_IDS,
-            List.copyOf(reservedIds),
-            batch -> new ShardRequest.ReserveIds(batch, false),
-            _ -> {});
+        DataRoute.RESERVE_HOLDERS,
+        List.copyOf(existingHolders),
+        batch -> new ShardRequest.ReserveHolders(batch, false),
+        _ -> {});
+    dataClient.sendInBatches(
+        DataRoute.RESERVE_IDS,
+        List.copyOf(reservedIds),
+        batch -> new ShardRequest.ReserveIds(batch, false),
+        _ -> {});
     return new Result(reservedIds.size(), holders.stream().sorted().toList(), feeds);
   }
 }

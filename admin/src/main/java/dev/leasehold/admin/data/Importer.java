@@ -9,8 +9,6 @@ import dev.leasehold.admin.data.LineReader.NumberedLine;
 import dev.leasehold.object.bulk.CheckedBatch;
 import dev.leasehold.object.bulk.ImportBatch;
 import dev.leasehold.object.bulk.ObjectHistory;
-import dev.leasehold.object.bulk.ObjectLine;
-import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;

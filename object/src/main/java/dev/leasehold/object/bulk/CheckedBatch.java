@@ -1,6 +1,5 @@
 package dev.leasehold.object.bulk;
 
-import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.release.ReleaseManifest;
 import java.util.ArrayList;
 import java.util.List;

@@ -121,7 +121,9 @@ public record ObjectLine(
     return UUID.nameUUIDFromBytes(state).toString();
   }
 
-  /** Returns why the release cannot run this object, or null. Only an export may have such lines. */
+  /**
+   * Returns why the release cannot run this object, or null. Only an export may have such lines.
+   */
   @Nullable String findReleaseMismatch(ReleaseManifest manifest) {
     TypeManifest type = manifest.findType(ObjectIds.getType(id));
     if (type == null) {

@@ -83,7 +83,8 @@ final class Refusals {
   static Failure notEmpty(String objectId) {
     return createRefusal(
         "not_empty",
-        objectId + " cannot be destroyed while it holds items or currency, or an unfinished import has items for it",
+        objectId
+            + " cannot be destroyed while it holds items or currency, or an unfinished import has items for it",
         objectId,
         "");
   }

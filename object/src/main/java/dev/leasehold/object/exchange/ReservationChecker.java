@@ -177,7 +177,9 @@ final class ReservationChecker {
           transfer.currency(),
           (_, amount) -> amount > transfer.amount() ? amount - transfer.amount() : null);
     }
-    if (ledger.awaitsImportedItems() || !remaining.isEmpty() || ledger.getItemCount() > request.legs().moves().size()) {
+    if (ledger.awaitsImportedItems()
+        || !remaining.isEmpty()
+        || ledger.getItemCount() > request.legs().moves().size()) {
       return Refusals.notEmpty(objectId);
     }
     int ownCount = request.id().initiator().equals(objectId) ? 1 : 0;

@@ -277,9 +277,12 @@ public final class AssetLedger implements LedgerView {
     return awaitsImportedItems;
   }
 
-  /** Returns whether this object has no item and no balance, reserved and imported ones included. */
+  /**
+   * Returns whether this object has no item and no balance, reserved and imported ones included.
+   */
   public boolean holdsNothing() {
-    return !awaitsImportedItems && (inventory == null || inventory.size() == 0)
+    return !awaitsImportedItems
+        && (inventory == null || inventory.size() == 0)
         && collectAmounts(Balances.Balance::total).isEmpty();
   }
 

@@ -170,8 +170,8 @@ public sealed interface ShardRequest {
   record ReserveIds(List<String> objectIds, boolean isReserved) implements ShardRequest {}
 
   /**
-   * Sets {@link ObjectFlags#HOLDER_RESERVED} of those that exist, or clears it. Answered with {@link
-   * ShardResponse.Done}.
+   * Sets {@link ObjectFlags#HOLDER_RESERVED} of those that exist, or clears it. Answered with
+   * {@link ShardResponse.Done}.
    */
   @Tag(73)
   record ReserveHolders(List<String> objectIds, boolean isReserved) implements ShardRequest {}

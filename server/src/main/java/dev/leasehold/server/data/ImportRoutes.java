@@ -1,29 +1,29 @@
 package dev.leasehold.server.data;
 
-import java.util.concurrent.CompletableFuture;
-import java.nio.charset.StandardCharsets;
-import dev.leasehold.protocol.shard.GatewayMessage;
-import dev.leasehold.protocol.object.ObjectRequest;
-import dev.leasehold.protocol.shard.ObjectFlags;
-import dev.leasehold.gateway.admin.ObjectCaller;
 import dev.leasehold.admin.data.DataRoute;
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.gateway.admin.ClusterAccess;
+import dev.leasehold.gateway.admin.ObjectCaller;
 import dev.leasehold.gateway.http.Routes;
 import dev.leasehold.object.bulk.CheckedBatch;
 import dev.leasehold.object.bulk.ImportBatch;
 import dev.leasehold.object.bulk.ImportRelease;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.control.ControlChange;
+import dev.leasehold.protocol.object.ObjectRequest;
 import dev.leasehold.protocol.release.Release;
+import dev.leasehold.protocol.shard.GatewayMessage;
+import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.RuntimeRecord;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.transport.control.ControlClient;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
 /** Converts batches of import lines and passes the objects to their shards. */
@@ -131,19 +131,27 @@ final class ImportRoutes {
 
   /** An object that an exchange has locked delays every query, even one that its type lacks. */
   private CompletableFuture<?> awaitUnlock(String objectId) {
-    var query = new ObjectRequest.Invoke("leasehold:absent", "null".getBytes(StandardCharsets.UTF_8), null, /* isFromPlayer= */ false);
+    var query =
+        new ObjectRequest.Invoke(
+            "leasehold:absent",
+            "null".getBytes(StandardCharsets.UTF_8),
+            null,
+            /* isFromPlayer= */ false);
     return caller
         .callObject(objectId, query, GatewayMessage.CallMode.READ, null)
         .handle(
             (_, error) -> {
               if (error == null
                   || (error.getCause() instanceof ApiException answer
-                      && (answer.getCode() == ErrorCode.NOT_FOUND || answer.getCode() == ErrorCode.SCRIPT_ERROR))) {
+                      && (answer.getCode() == ErrorCode.NOT_FOUND
+                          || answer.getCode() == ErrorCode.SCRIPT_ERROR))) {
                 return objectId;
               }
               throw new ApiException(
                   ErrorCode.UNAVAILABLE,
-                  "holder " + objectId + " does not answer; an undecided exchange may be destroying it",
+                  "holder "
+                      + objectId
+                      + " does not answer; an undecided exchange may be destroying it",
                   error);
             });
   }

@@ -1,11 +1,11 @@
 package dev.leasehold.testkit.executor;
 
-import dev.leasehold.worker.executor.ExecutorLimits;
-import dev.leasehold.testkit.simulation.SimulatedCluster;
-import dev.leasehold.testkit.simulation.SimulatedWorld;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.protocol.shard.ShardRequest.ObjectFilter;
+import dev.leasehold.testkit.simulation.SimulatedCluster;
+import dev.leasehold.testkit.simulation.SimulatedWorld;
+import dev.leasehold.worker.executor.ExecutorLimits;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -16,8 +16,11 @@ class FailedMigrationListTest {
   void listsIdleObjectUntilAReleaseCorrectsItsMigration() {
     var failing = createSources("stateVersion: 2, migrations: { 2() { throw new Error(); } },");
     var corrected = createSources("stateVersion: 2, migrations: { 2() {} },");
-    try (SimulatedWorld world = new SimulatedWorld(List.of(createSources(""), failing, failing, corrected))) {
-      var cluster = new SimulatedCluster(1, world, SimulatedCluster.Options.createDefault(ExecutorLimits.DEFAULT));
+    try (SimulatedWorld world =
+        new SimulatedWorld(List.of(createSources(""), failing, failing, corrected))) {
+      var cluster =
+          new SimulatedCluster(
+              1, world, SimulatedCluster.Options.createDefault(ExecutorLimits.DEFAULT));
       cluster.waitFor(cluster.submitCall("player/ann", "logIn", "{}"));
       cluster.waitFor(cluster.deployNextRelease());
       cluster.waitFor(cluster.submitCall("player/ann", "logIn", "{}"));
@@ -35,6 +38,7 @@ class FailedMigrationListTest {
   private static Map<String, String> createSources(String members) {
     return Map.of(
         "scripts/player.js",
-        "import { defineObject } from 'leasehold'; export default defineObject({ %s methods: { logIn() {} } });".formatted(members));
+        "import { defineObject } from 'leasehold'; export default defineObject({ %s methods: { logIn() {} } });"
+            .formatted(members));
   }
 }

@@ -1,6 +1,5 @@
 package dev.leasehold.system;
 
-import java.util.concurrent.FutureTask;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -24,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -35,7 +35,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator's command that exits with 0 has lost and repeated nothing. */
 final class RepairClusterTest {
@@ -286,7 +285,8 @@ final class RepairClusterTest {
     Path file =
         Files.writeString(
             directory.resolve("unreversed.jsonl"),
-            "{'id':'account/unreversed','state':{'level':1},'stateVersion':2,'needsRuntimeFile':true}".replace('\'', '"'));
+            "{'id':'account/unreversed','state':{'level':1},'stateVersion':2,'needsRuntimeFile':true}"
+                .replace('\'', '"'));
 
     CommandResult result = runCommand("import", file, "--skip-runtime-check");
 
@@ -413,7 +413,9 @@ final class RepairClusterTest {
                 importLine(
                     "{'id':'account/ring','state':{},'holder':'account/chest'}",
                     () -> {
-                      assertThat(runCommand("call", "account/chest", "destroyObject").requireFailure()).contains("not_empty");
+                      assertThat(
+                              runCommand("call", "account/chest", "destroyObject").requireFailure())
+                          .contains("not_empty");
                       runCommand("import", "--cancel").requireSuccess();
                       runCommand("call", "account/chest", "destroyObject").requireSuccess();
                     }))
@@ -439,14 +441,27 @@ final class RepairClusterTest {
     client.call("account/owner", "createItem", "account/sack", null);
     FutureTask<Throwable> itemImport =
         new FutureTask<>(
-            () -> catchThrowable(() -> importLine("{'id':'account/pearl','state':{},'holder':'account/sack'}", () -> {})));
+            () ->
+                catchThrowable(
+                    () ->
+                        importLine(
+                            "{'id':'account/pearl','state':{},'holder':'account/sack'}",
+                            () -> {})));
     // The plan is undecided until its payer is imported.
     importLine(
         "{'id':'account/payer','state':{},'balances':{'gold':1}}",
         () ->
             assertThatCode(
                     () -> {
-                      client.call("account/owner", "sendMessage", Map.of("method", "scrapItem", "args", Map.of("item", "account/sack", "payer", "account/payer")), null);
+                      client.call(
+                          "account/owner",
+                          "sendMessage",
+                          Map.of(
+                              "method",
+                              "scrapItem",
+                              "args",
+                              Map.of("item", "account/sack", "payer", "account/payer")),
+                          null);
                       Polling.awaitCondition(
                           "the sack has voted",
                           () -> client.get("/v1/admin/idle").path("openWorkCount").asInt() == 2);
