@@ -22,3 +22,5 @@ Stopping a root at its first letter would close an auction house for one rare fa
 bound, because each new object is a new root. Stopping whole types is a bound, but lets one player stop all others. So there are both
 quotas, 2 and 128 MiB. The growth beyond the limit is then 128 MiB for each method of each type, plus the chains that had begun, per
 release and term. The counts are not replicated, because they affect no result.
+
+On real processes, a method whose sends all failed was refused after 2.03 GiB, and another method of its object still ran.

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One shard continues from an older log than the other, as after {@code node recover}. */
 class AcceptedDataLossTest extends ScriptedClusterTestBase {
@@ -32,6 +33,11 @@ class AcceptedDataLossTest extends ScriptedClusterTestBase {
             async echoLater(ctx, token) { await ctx.sleep(8_000); return token; },
             async store(ctx, request) { ctx.state.received.push(await ctx.call(ctx.id, "ask", request)); },
             start(ctx, request) { ctx.send(ctx.id, "store", request); },
+            async askAfterSleep(ctx, to) {
+              await ctx.sleep(5_000);
+              const token = Math.random();
+              ctx.state.received.push((await ctx.call(to, "echoLater", token)) === token);
+            },
             receive(ctx, token) { ctx.state.received.push(token); },
           },
           queries: { listReceived: (ctx) => ctx.state.received },
@@ -95,6 +101,21 @@ class AcceptedDataLossTest extends ScriptedClusterTestBase {
     callMethod(SENDER, "start", "{'to':'%s','token':'new'}".formatted(RECEIVER));
     cluster.runFor(Duration.ofSeconds(10));
     assertThat(callMethod(SENDER, "listReceived", "{}")).isEqualTo("['new']");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A handler that repeats a lost step can get the response to the lost call",
+      withExceptions = AssertionError.class)
+  void survivingHandlerDoesNotGetTheResponseToItsLostStep() {
+
+    submitCall(SENDER, "askAfterSleep", "'" + RECEIVER + "'");
+    cluster.runFor(Duration.ofMillis(500));
+    var survivor = new SimulatedBackup(cluster).takeBackup().getFirst();
+    cluster.runFor(Duration.ofSeconds(5));
+    recoverShard(0, survivor);
+    cluster.runFor(Duration.ofSeconds(15));
+    assertThat(callMethod(SENDER, "listReceived", "{}")).isEqualTo("[true]");
   }
 
   private void restartWithAcceptedLoss() {

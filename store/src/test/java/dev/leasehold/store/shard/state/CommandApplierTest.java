@@ -121,6 +121,33 @@ class CommandApplierTest {
   }
 
   @Test
+  void replaysNoEventUnderAnotherNumberOffset() {
+    WorldSettings raisedAgain = WorldSettings.INITIAL.withEventNumberOffset(2_000_000_000_000_000L);
+    for (Command renumbering :
+        List.of(
+            new Command.SkipSequences(1_800_000_000_000L), new Command.SetSettings(raisedAgain))) {
+      assertThat(shard.state.readEvents(shard.getObject(ORC), 0)).hasSize(1);
+      shard.applyCommand(renumbering);
+      assertThat(shard.state.readEvents(shard.getObject(ORC), 0)).isEmpty();
+      assertAccepted(orc, TurnInput.NONE);
+    }
+  }
+
+  @Test
+  void retainsFewerEventsInASmallHeap(@TempDir Path directory) throws IOException {
+    try (TestStorage storage = new TestStorage(directory)) {
+      ShardState state = new ShardState(storage.createView(), ReplicaPair.SHARD_COUNT, 8 << 20);
+      StoredObject quiet = state.objects.load(ORC);
+      state.appendEvent(quiet.handle, DATA);
+      for (int expectedCount : List.of(1, 0)) {
+        state.appendEvent(state.objects.load(ROOM).handle, new byte[3 << 20]);
+        assertThat(state.readEvents(quiet, 0)).hasSize(expectedCount);
+      }
+      state.close();
+    }
+  }
+
+  @Test
   void rejectsUsedCallId() {
     assertRejected(orc, createCall("create"));
   }
