@@ -39,6 +39,9 @@ namespace Leasehold
         /// <summary>A ping waits behind the requests that were sent before it. This is 256 kbit/s.</summary>
         private const int MinUploadBytesPerMs = 32;
 
+        /// <summary>Pings at these distances report an upload's progress, so later data excuses no silence.</summary>
+        private const int PingAfterBytes = 16384;
+
         /// <summary>Small, so that a slow download is not taken for silence.</summary>
         private const int ReceiveBufferBytes = 8192;
 
@@ -65,10 +68,13 @@ namespace Leasehold
         /// <summary>The head is being sent. A WebSocket permits one send at a time.</summary>
         private readonly Queue<byte[]> sendQueue = new Queue<byte[]>();
 
+        /// <summary>The <see cref="sentBytes"/> before each unanswered ping.</summary>
+        private readonly Queue<long> pingOffsets = new Queue<long>();
+
         private long nextRequestId = 1;
         private int silentIntervalCount;
         private double idleMs;
-        private bool isPingPending;
+        private long lastPingOffset;
         private long roundTripMs;
         private long sentBytes;
 
@@ -105,6 +111,7 @@ namespace Leasehold
             };
             sendQueue.Enqueue(bytes);
             if (sendQueue.Count == 1) loop.Post(DrainSendQueue);
+            if (sentBytes - Math.Max(confirmedBytes, lastPingOffset) > PingAfterBytes) SendPing();
         }
 
         /// <summary>Skips the closing handshake, which a silent worker would not complete.</summary>
@@ -208,16 +215,17 @@ namespace Leasehold
                 if (idleMs >= IdlePingAfterMs) SendPing();
                 return;
             }
-            if (++silentIntervalCount >= PingAfterIntervals) SendPing();
-            long transferMs = 2 * roundTripMs + (sentBytes - confirmedBytes) / MinUploadBytesPerMs;
+            if (++silentIntervalCount >= PingAfterIntervals && pingOffsets.Count == 0) SendPing();
+            long uploadBytes = Math.Max(0, (pingOffsets.Count == 0 ? sentBytes : pingOffsets.Peek()) - confirmedBytes);
+            long transferMs = 2 * roundTripMs + uploadBytes / MinUploadBytesPerMs;
             listener.OnSilence(this, silentIntervalCount - (long)(transferMs / pingIntervalMs));
         }
 
         private void SendPing()
         {
-            if (isPingPending) return;
-            isPingPending = true;
-            SendRequest("ping", new JObject(), _ => isPingPending = false);
+            lastPingOffset = sentBytes;
+            pingOffsets.Enqueue(sentBytes);
+            SendRequest("ping", new JObject(), _ => pingOffsets.Dequeue());
         }
 
         private void ReportFailure(string description)

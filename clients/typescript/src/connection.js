@@ -25,6 +25,8 @@ const MAX_ROUND_TRIP_MS = 2000;
 const ROUND_TRIP_DECAY = 0.75;
 /** A ping waits behind the requests that were sent before it. This is 256 kbit/s. */
 const MIN_UPLOAD_CHARACTERS_PER_MS = 32;
+/** Pings at these distances report an upload's progress, so later data excuses no silence. */
+const PING_AFTER_CHARACTERS = 16_384;
 /** A part may begin with U+FEFF, which is then data. */
 const PART_DECODER = new TextDecoder("utf-8", { ignoreBOM: true });
 
@@ -37,7 +39,8 @@ export class Connection {
   #nextRequestId = 1;
   #silentIntervalCount = 0;
   #idleMs = 0;
-  #isPingPending = false;
+  /** @type {number[]} The `#sentLength` before each unanswered ping. */
+  #pingOffsets = [];
   #roundTripMs = 0;
   #sentLength = 0;
   /** The part of `#sentLength` that the worker is known to have read. */
@@ -72,6 +75,8 @@ export class Connection {
     const isImmediate = op === "ping" || op === "authenticate";
     this.#requests.set(id, { handler, isImmediate, sentAtMs: performance.now(), endOffset: this.#sentLength });
     this.#socket?.send(text);
+    const coveredLength = Math.max(this.#confirmedLength, this.#pingOffsets.at(-1) ?? 0);
+    if (this.#sentLength - coveredLength > PING_AFTER_CHARACTERS) this.#sendPing();
   }
 
   close() {
@@ -142,16 +147,15 @@ export class Connection {
       if (this.#idleMs >= IDLE_PING_AFTER_MS) this.#sendPing();
       return;
     }
-    if (++this.#silentIntervalCount >= PING_AFTER_INTERVALS) this.#sendPing();
-    const transferMs =
-      2 * this.#roundTripMs + (this.#sentLength - this.#confirmedLength) / MIN_UPLOAD_CHARACTERS_PER_MS;
+    if (++this.#silentIntervalCount >= PING_AFTER_INTERVALS && this.#pingOffsets.length === 0) this.#sendPing();
+    const uploadLength = Math.max(0, (this.#pingOffsets[0] ?? this.#sentLength) - this.#confirmedLength);
+    const transferMs = 2 * this.#roundTripMs + uploadLength / MIN_UPLOAD_CHARACTERS_PER_MS;
     this.#listener.onSilence(this.#silentIntervalCount - Math.floor(transferMs / intervalMs));
   }
 
   #sendPing() {
-    if (this.#isPingPending) return;
-    this.#isPingPending = true;
-    this.sendRequest("ping", {}, () => (this.#isPingPending = false));
+    this.#pingOffsets.push(this.#sentLength);
+    this.sendRequest("ping", {}, () => this.#pingOffsets.shift());
   }
 
   /** @param {string} description */

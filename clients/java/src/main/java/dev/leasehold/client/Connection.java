@@ -1,5 +1,7 @@
 package dev.leasehold.client;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -39,6 +41,9 @@ final class Connection {
   /** A ping waits behind the requests that were sent before it. This is 256 kbit/s. */
   private static final int MIN_UPLOAD_CHARACTERS_PER_MILLI = 32;
 
+  /** Pings at these distances report an upload's progress, so later data excuses no silence. */
+  private static final int PING_AFTER_CHARACTERS = 16_384;
+
   interface Listener {
     void onOpen(Connection connection);
 
@@ -75,10 +80,13 @@ final class Connection {
   /** The JDK allows one outstanding send, so each is chained to the previous one. */
   private CompletableFuture<WebSocket> lastSend;
 
+  /** The {@link #sentLength} before each unanswered ping. */
+  private final Queue<Long> pingOffsets = new ArrayDeque<>();
+
   private long nextRequestId = 1;
   private int silentIntervalCount;
   private long idleMillis;
-  private boolean pingPending;
+  private long lastPingOffset;
   private long roundTripMillis;
   private long sentLength;
 
@@ -124,6 +132,9 @@ final class Connection {
             executor.execute(() -> fail(error.toString()));
           }
         });
+    if (sentLength - Math.max(confirmedLength, lastPingOffset) > PING_AFTER_CHARACTERS) {
+      sendPing();
+    }
   }
 
   void close() {
@@ -152,19 +163,19 @@ final class Connection {
       }
       return;
     }
-    if (++silentIntervalCount >= PING_AFTER_INTERVALS) {
+    if (++silentIntervalCount >= PING_AFTER_INTERVALS && pingOffsets.isEmpty()) {
       sendPing();
     }
+    long uploadLength = Math.max(0, (pingOffsets.isEmpty() ? sentLength : pingOffsets.element()) - confirmedLength);
     long transferMillis =
-        2 * roundTripMillis + (sentLength - confirmedLength) / MIN_UPLOAD_CHARACTERS_PER_MILLI;
+        2 * roundTripMillis + uploadLength / MIN_UPLOAD_CHARACTERS_PER_MILLI;
     listener.onSilence(this, silentIntervalCount - transferMillis / intervalMillis);
   }
 
   private void sendPing() {
-    if (!pingPending) {
-      pingPending = true;
-      sendRequest(Json.createRequest("ping"), response -> pingPending = false);
-    }
+    lastPingOffset = sentLength;
+    pingOffsets.add(sentLength);
+    sendRequest(Json.createRequest("ping"), response -> pingOffsets.remove());
   }
 
   private void fail(String description) {
