@@ -47,6 +47,9 @@ namespace Leasehold
         /// <summary>Not authenticated yet; oldest first.</summary>
         private readonly List<Connection> attempts = new List<Connection>();
 
+        /// <summary>Gets the next token, also one that was requested for a connection that has timed out since.</summary>
+        private Connection tokenRecipient;
+
         private bool isSearching = true;
         private CancellationTokenSource attemptTimer;
         private int nextUrlIndex;
@@ -132,14 +135,18 @@ namespace Leasehold
         public async void OnOpen(Connection connection)
         {
             CancelAttemptsExcept(connection);
+            tokenRecipient = connection;
             try
             {
                 string token = await getToken();
                 var request = new JObject { ["token"] = token, ["session"] = sessionKey };
-                connection.SendRequest("authenticate", request, response => HandleAuthentication(connection, response));
+                Connection recipient = tokenRecipient;
+                tokenRecipient = null;
+                recipient?.SendRequest("authenticate", request, response => HandleAuthentication(recipient, response));
             }
             catch (Exception error)
             {
+                if (connection != tokenRecipient) return;
                 OnFailure(connection, $"the token function threw {error.GetType().Name}: {error.Message}");
             }
         }

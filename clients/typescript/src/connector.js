@@ -35,6 +35,8 @@ export class Connector {
   #current;
   /** @type {Attempt[]} Not authenticated yet; oldest first. */
   #attempts = [];
+  /** @type {Attempt | undefined} Gets the next token, also one that was requested for a connection that has timed out since. */
+  #tokenRecipient;
   #isSearching = true;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #attemptTimer;
@@ -153,16 +155,19 @@ export class Connector {
   /** @param {Attempt} attempt */
   async #authenticate(attempt) {
     this.#cancelAttemptsExcept(attempt);
+    this.#tokenRecipient = attempt;
     const source = this.#options.token;
     try {
       const token = typeof source === "function" ? await source() : source;
-      attempt.connection.sendRequest(
+      const recipient = this.#tokenRecipient;
+      this.#tokenRecipient = undefined;
+      recipient?.connection.sendRequest(
         "authenticate",
         { token, session: this.#sessionKey, acceptsParts: true },
-        (response) => this.#handleAuthentication(attempt, response),
+        (response) => this.#handleAuthentication(recipient, response),
       );
     } catch (error) {
-      this.#handleFailure(attempt, `the token function threw ${error}`);
+      if (attempt === this.#tokenRecipient) this.#handleFailure(attempt, `the token function threw ${error}`);
     }
   }
 

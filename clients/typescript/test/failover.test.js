@@ -20,6 +20,8 @@ class FakeSocket {
   /** The time at which all earlier data has been transferred. */
   idleAtMs = 0;
   onopen = () => {};
+  /** @type {(event: { code: number }) => void} */
+  onclose = () => {};
   /** @type {(event: { data: string | ArrayBufferLike }) => void} */
   onmessage = () => {};
 
@@ -50,8 +52,9 @@ class FakeSocket {
  *
  * @param {TestContext} context
  * @param {(socketIndex: number) => Partial<FakeSocket>} configureSocket
+ * @param {() => Promise<string>} token
  */
-function createFixture(context, configureSocket = () => ({})) {
+function createFixture(context, configureSocket = () => ({}), token = async () => "token") {
   context.mock.timers.enable({ apis: ["setTimeout", "setInterval", "Date"] });
   context.mock.method(performance, "now", () => Date.now());
   /** @type {FakeSocket[]} */
@@ -62,7 +65,7 @@ function createFixture(context, configureSocket = () => ({})) {
     setTimeout(() => socket.isClosed || socket.onopen(), socket.handshakeMs);
     return socket;
   };
-  const client = new LeaseholdClient({ urls: ["http://in-memory"], token: "token" });
+  const client = new LeaseholdClient({ urls: ["http://in-memory"], token });
 
   /** @param {number} durationMs */
   async function advanceTime(durationMs) {
@@ -100,6 +103,27 @@ test("answers through another worker about 0.6 s after each silence", async (con
     sockets.map((socket) => socket.isClosed),
     [true, true, true, false],
   );
+});
+
+for (const burstCount of [0, 5000]) {
+  test(`leaves a silent worker while it sends 300 calls a second after a burst of ${burstCount}`, async (context) => {
+    const { client, sockets, advanceTime } = createFixture(context, () => ({ ignoresCalls: true }));
+    await advanceTime(100);
+    sockets[0].isSilent = true;
+    for (let elapsedMs = 0; elapsedMs < 1500; elapsedMs += STEP_MS) {
+      const callCount = elapsedMs === 0 ? burstCount : 3;
+      for (let index = 0; index < callCount; index++) client.call("orc/1", "hit").catch(() => {});
+      await advanceTime(STEP_MS);
+    }
+    assert.ok(sockets[0].isClosed);
+  });
+}
+
+test("uses a token that arrives after its connection has timed out", async (context) => {
+  const fetchToken = () => new Promise((resolve) => setTimeout(resolve, 13_000, "token"));
+  const { sockets, measureCall } = createFixture(context, undefined, fetchToken);
+  setInterval(() => sockets.at(-1)?.onclose({ code: 1008 }), 11_000);
+  assert.equal((await measureCall()).outcome, 7);
 });
 
 test("opens no connection for a pause of 200 ms during a long call", async (context) => {

@@ -59,6 +59,9 @@ final class Connector implements Connection.Listener {
   /** Not authenticated yet; oldest first. */
   private final Queue<Connection> attempts = new ArrayDeque<>();
 
+  /** Gets the next token, also one that was requested for a connection that has timed out since. */
+  private @Nullable Connection tokenRecipient;
+
   private @Nullable Connection current;
   private boolean searching = true;
   private Future<?> attemptTimer = CompletableFuture.completedFuture(null);
@@ -156,18 +159,21 @@ final class Connector implements Connection.Listener {
   @Override
   public void onOpen(Connection attempt) {
     cancelAttemptsExcept(attempt);
+    tokenRecipient = attempt;
     // The supplier may block, for example on a login server.
     CompletableFuture.supplyAsync(settings.tokenSupplier(), Threads.CALLBACKS)
         .whenCompleteAsync(
             (token, error) -> {
-              if (error != null) {
+              Connection recipient = tokenRecipient;
+              if (error != null && attempt.equals(recipient)) {
                 onFailure(attempt, "token supplier threw " + error.getCause());
-              } else if (attempts.contains(attempt)) {
-                attempt.sendRequest(
+              } else if (error == null && recipient != null && attempts.contains(recipient)) {
+                tokenRecipient = null;
+                recipient.sendRequest(
                     Json.createRequest("authenticate")
                         .put("token", token)
                         .put("session", sessionKey),
-                    response -> handleAuthentication(attempt, response));
+                    response -> handleAuthentication(recipient, response));
               }
             },
             executor);
