@@ -43,7 +43,7 @@ final class PendingCall {
     isSuppliedId = callId != null;
     mayReplaceCallId = !isSuppliedId;
     for (String name : new String[] {objectId, method, "" + callId, "" + options.caller()}) {
-      if (name.length() > MAX_NAME_LENGTH || !UTF_8.newEncoder().canEncode(name)) {
+      if (!canSendName(name)) {
         throw createError(
             ErrorCode.INVALID_REQUEST,
             "objectId, method, callId or caller is too long or has an unpaired surrogate");
@@ -56,6 +56,11 @@ final class PendingCall {
     if (arguments != null) {
       request.putRawValue("args", new RawValue(serializeArguments(arguments)));
     }
+  }
+
+  /** Returns false if a request with {@code name} could end the connection. */
+  static boolean canSendName(String name) {
+    return name.length() <= MAX_NAME_LENGTH && UTF_8.newEncoder().canEncode(name);
   }
 
   /** Returns the next attempt's request. The first attempt fixes the call ID. */

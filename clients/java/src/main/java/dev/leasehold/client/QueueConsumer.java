@@ -29,7 +29,7 @@ public final class QueueConsumer implements AutoCloseable {
   private static final Pattern NAME = Pattern.compile("\\w[\\w.-]{0,63}");
   private static final long CLOSE_TIMEOUT_SECONDS = 2;
   private static final Executor RENEWAL_DELAY =
-      CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS, Threads.CALLBACKS);
+      CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS, Threads.INTERNAL_TASKS);
 
   /**
    * A claimed range. An empty one reports a restore.

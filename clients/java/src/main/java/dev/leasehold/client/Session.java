@@ -52,7 +52,7 @@ final class Session implements Connector.Listener {
     calls.add(call);
     Future<?> timer =
         schedule(
-            timeout.toMillis(),
+            MILLISECONDS.convert(timeout),
             () ->
                 call.abandon(
                     call.lastErrorCode,
@@ -79,7 +79,7 @@ final class Session implements Connector.Listener {
       return;
     }
     schedule(
-        timeout.toMillis(),
+        MILLISECONDS.convert(timeout),
         () -> {
           if (!subscription.started.isDone()) {
             String message = describeTimeout(timeout, connector.getLastFailure());
@@ -274,6 +274,6 @@ final class Session implements Connector.Listener {
   }
 
   private static String describeTimeout(Duration timeout, String lastError) {
-    return "timed out after %d ms; last error: %s".formatted(timeout.toMillis(), lastError);
+    return "timed out after %d ms; last error: %s".formatted(MILLISECONDS.convert(timeout), lastError);
   }
 }

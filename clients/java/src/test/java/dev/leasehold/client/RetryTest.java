@@ -1,5 +1,8 @@
 package dev.leasehold.client;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.CountDownLatch;
+import java.time.temporal.ChronoUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -333,6 +336,40 @@ class RetryTest {
       defaultClient.call("orc/1", "hit", null);
     }
     assertThat(callIds).hasSizeGreaterThan(1).containsOnly(callIds.getFirst());
+  }
+
+  @Test
+  void refusesSubscriptionToIdThatCannotBeSent() {
+    assertThatThrownBy(() -> client.subscribe("room/" + (char) 0xD83D, _ -> {}))
+        .hasMessageContaining("unpaired surrogate");
+  }
+
+  @Test
+  void acceptsUnlimitedTimeout() {
+    CallOptions options = CallOptions.DEFAULTS.withTimeout(ChronoUnit.FOREVER.getDuration());
+    assertThat(client.callAsync("orc/1", "hit", null, options)).succeedsWithin(10, TimeUnit.SECONDS);
+  }
+
+  @Test
+  void completesCallsWhileCallbacksUseEveryProcessor() throws Exception {
+    int callbackCount = Runtime.getRuntime().availableProcessors();
+    CountDownLatch startLatch = new CountDownLatch(callbackCount);
+    AtomicBoolean isRunning = new AtomicBoolean(true);
+    try {
+      for (int index = 0; index < callbackCount; index++) {
+        Threads.CALLBACKS.execute(
+            () -> {
+              startLatch.countDown();
+              while (isRunning.get()) {
+                Thread.onSpinWait();
+              }
+            });
+      }
+      startLatch.await();
+      assertThat(client.callAsync("orc/1", "hit", null)).succeedsWithin(20, TimeUnit.SECONDS);
+    } finally {
+      isRunning.set(false);
+    }
   }
 
   @Test
