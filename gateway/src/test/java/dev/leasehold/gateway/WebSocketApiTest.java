@@ -279,6 +279,20 @@ class WebSocketApiTest {
     assertThat(gateway.store.calledObjectIds.getFirst()).startsWith("leasehold-gateway/");
   }
 
+  @Test
+  void resumedSessionReplacesItsOldestConnectionAtTheLimit() throws Exception {
+    gateway.server.updateWorld(TestWorlds.createWorldWithSessions(2));
+    RawClient oldest = connectPlayer("first");
+    for (int index = 1; index < 16; index++) {
+      connectPlayer("first");
+    }
+
+    assertThat(connectPlayer("second").exchangeMessage(ECHO + "}").at("/error/reason").asText())
+        .isEqualTo("too_many_sessions");
+    assertThat(connectPlayer("first").exchangeMessage(ECHO + "}").path("error")).isEmpty();
+    assertThat(oldest.readMessage().has("closeCode")).isTrue();
+  }
+
   private RawClient connectPlayer(String sessionKey) throws Exception {
     RawClient player = gateway.connect().upgrade(null);
     player.exchangeMessage(

@@ -27,6 +27,7 @@ final class PlayerSession {
       int byteCount, int attemptCount, Runnable action, Consumer<ObjectReply.Failure> refusal) {}
 
   private final ObjectApi api;
+  private final Runnable evictionAction;
   private final List<WaitingRequest> waitingRequests = new ArrayList<>(0);
   private int waitingBytes;
   private @Nullable String key;
@@ -36,7 +37,8 @@ final class PlayerSession {
   /** The version of the settings under which the subject was found to need no session. */
   private long checkedSettingsVersion = -1;
 
-  PlayerSession(ObjectApi api) {
+  PlayerSession(ObjectApi api, Runnable evictionAction) {
+    this.evictionAction = evictionAction;
     this.api = api;
   }
 
@@ -59,6 +61,9 @@ final class PlayerSession {
   void attachIfNeeded(Principal principal) {
     if (attachment == null && !isClosed && checkedSettingsVersion != api.getSettingsVersion()) {
       attachment = api.attachConnection(principal, key, this::completeAttempt);
+      if (attachment != null) {
+ attachment.setEvictionAction(evictionAction);
+}
       checkedSettingsVersion = api.getSettingsVersion();
     }
   }

@@ -60,7 +60,7 @@ final class WebSocketSession implements WebSocketConnection.Listener {
     this.api = api;
     this.authenticator = authenticator;
     this.principal = principal;
-    session = new PlayerSession(api);
+    session = new PlayerSession(api, this::closeAfterEviction);
   }
 
   @Override
@@ -179,6 +179,7 @@ final class WebSocketSession implements WebSocketConnection.Listener {
 
   private void closeAfterEviction() {
     socket.close(WebSocketCloseStatus.NORMAL_CLOSURE, "another connection has resumed the session");
+    session.close();
     cancelSubscriptions();
   }
 

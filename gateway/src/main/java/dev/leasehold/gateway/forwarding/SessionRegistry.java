@@ -84,7 +84,10 @@ public final class SessionRegistry {
       String subject,
       @Nullable String sessionKey,
       Consumer<ObjectReply.@Nullable Failure> listener) {
-    if (countsBySubject.getOrDefault(subject, 0) >= MAX_CONNECTIONS_PER_SUBJECT) {
+    // An evicted connection counts until the gateway object has detached it.
+    int count = countsBySubject.getOrDefault(subject, 0);
+    if (count >= 2 * MAX_CONNECTIONS_PER_SUBJECT
+        || (count >= MAX_CONNECTIONS_PER_SUBJECT && !tryEvictConnection(subject, sessionKey))) {
       throw new ApiException(
           ErrorCode.OVERLOADED,
           subject + " has too many connections to this worker",
@@ -97,6 +100,17 @@ public final class SessionRegistry {
     countsBySubject.merge(subject, 1, Integer::sum);
     loop.execute(attachment::sendOpen);
     return attachment;
+  }
+
+  /** Closes the oldest connection of a session, which its client has probably lost. */
+  private boolean tryEvictConnection(String subject, @Nullable String sessionKey) {
+    for (Attachment attachment : attachments) {
+      if (!attachment.isClosed && attachment.sessionKey.equals(sessionKey) && attachment.subject.equals(subject) && attachment.evictionAction != null) {
+        attachment.evictionAction.run();
+        return true;
+      }
+    }
+    return false;
   }
 
   private String getOrCreateObjectId() {
@@ -195,6 +209,7 @@ public final class SessionRegistry {
      */
     private @Nullable String connectionId;
 
+    private @Nullable Runnable evictionAction;
     private boolean isAttached;
     private boolean isClosed;
 
@@ -234,6 +249,11 @@ public final class SessionRegistry {
         }
       }
       return isAttached;
+    }
+
+    /** Lets a later connection of the session replace this one. {@code action} must close it. */
+    public void setEvictionAction(Runnable action) {
+      evictionAction = action;
     }
 
     public int getAttemptCount() {
