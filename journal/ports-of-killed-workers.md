@@ -21,4 +21,4 @@ installation, are protected only by the removal of their URLs.
 
 ## Test
 
-`WorkerPortsTest`.
+`WorkerPortsTest` and `BenchPortsClusterTest`.
