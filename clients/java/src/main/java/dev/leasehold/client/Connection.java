@@ -1,7 +1,5 @@
 package dev.leasehold.client;
 
-import java.util.ArrayDeque;
-import java.util.Queue;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -12,8 +10,10 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.WebSocket;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Future;
@@ -166,9 +166,9 @@ final class Connection {
     if (++silentIntervalCount >= PING_AFTER_INTERVALS && pingOffsets.isEmpty()) {
       sendPing();
     }
-    long uploadLength = Math.max(0, (pingOffsets.isEmpty() ? sentLength : pingOffsets.element()) - confirmedLength);
-    long transferMillis =
-        2 * roundTripMillis + uploadLength / MIN_UPLOAD_CHARACTERS_PER_MILLI;
+    long uploadLength =
+        Math.max(0, (pingOffsets.isEmpty() ? sentLength : pingOffsets.element()) - confirmedLength);
+    long transferMillis = 2 * roundTripMillis + uploadLength / MIN_UPLOAD_CHARACTERS_PER_MILLI;
     listener.onSilence(this, silentIntervalCount - transferMillis / intervalMillis);
   }
 

@@ -241,7 +241,13 @@ public final class LeaseholdClient implements AutoCloseable {
   private Subscription startSubscription(
       String objectId, @Nullable Long afterEventId, Consumer<Notification> listener) {
     if (!PendingCall.canSendName(objectId)) {
-      throw new LeaseholdException(ErrorCode.INVALID_REQUEST, "", "objectId is too long or has an unpaired surrogate", null, /* isRetrySafe= */ false, false);
+      throw new LeaseholdException(
+          ErrorCode.INVALID_REQUEST,
+          "",
+          "objectId is too long or has an unpaired surrogate",
+          null,
+          /* isRetrySafe= */ false,
+          false);
     }
     Subscription subscription =
         new Subscription(

@@ -212,7 +212,11 @@ public final class QueueConsumer implements AutoCloseable {
 
   /** Reports an exception of {@code task} to {@code onError}. */
   void runInBackground(Runnable task) {
-    Threads.CALLBACKS.execute(
+    runInBackground(Threads.CALLBACKS, task);
+  }
+
+  private void runInBackground(Executor executor, Runnable task) {
+    executor.execute(
         () -> {
           try {
             task.run();
@@ -248,6 +252,7 @@ public final class QueueConsumer implements AutoCloseable {
             .toList();
     if (!offsets.isEmpty()) {
       runInBackground(
+          Threads.INTERNAL_TASKS,
           () -> callQueue("renew", Map.of("restoreId", currentRestoreId, "offsets", offsets)));
     }
   }

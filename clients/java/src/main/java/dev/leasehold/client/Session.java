@@ -274,6 +274,7 @@ final class Session implements Connector.Listener {
   }
 
   private static String describeTimeout(Duration timeout, String lastError) {
-    return "timed out after %d ms; last error: %s".formatted(MILLISECONDS.convert(timeout), lastError);
+    return "timed out after %d ms; last error: %s"
+        .formatted(MILLISECONDS.convert(timeout), lastError);
   }
 }

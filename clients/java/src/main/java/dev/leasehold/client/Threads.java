@@ -29,7 +29,13 @@ final class Threads {
 
   /** Runs the application's callbacks, which may block or compute. */
   static final Executor CALLBACKS =
-      new ThreadPoolExecutor(0, MAX_CALLBACK_THREAD_COUNT, 1, TimeUnit.MINUTES, new SynchronousQueue<>(), FACTORY,
+      new ThreadPoolExecutor(
+          0,
+          MAX_CALLBACK_THREAD_COUNT,
+          1,
+          TimeUnit.MINUTES,
+          new SynchronousQueue<>(),
+          FACTORY,
           (task, executor) -> OVERFLOW_FACTORY.newThread(task).start());
 
   private Threads() {}

@@ -1,8 +1,5 @@
 package dev.leasehold.client;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.CountDownLatch;
-import java.time.temporal.ChronoUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -27,14 +24,17 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -347,7 +347,8 @@ class RetryTest {
   @Test
   void acceptsUnlimitedTimeout() {
     CallOptions options = CallOptions.DEFAULTS.withTimeout(ChronoUnit.FOREVER.getDuration());
-    assertThat(client.callAsync("orc/1", "hit", null, options)).succeedsWithin(10, TimeUnit.SECONDS);
+    assertThat(client.callAsync("orc/1", "hit", null, options))
+        .succeedsWithin(10, TimeUnit.SECONDS);
   }
 
   @Test

@@ -62,8 +62,8 @@ final class PlayerSession {
     if (attachment == null && !isClosed && checkedSettingsVersion != api.getSettingsVersion()) {
       attachment = api.attachConnection(principal, key, this::completeAttempt);
       if (attachment != null) {
- attachment.setEvictionAction(evictionAction);
-}
+        attachment.setEvictionAction(evictionAction);
+      }
       checkedSettingsVersion = api.getSettingsVersion();
     }
   }

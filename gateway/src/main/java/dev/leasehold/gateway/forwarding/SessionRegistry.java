@@ -105,7 +105,10 @@ public final class SessionRegistry {
   /** Closes the oldest connection of a session, which its client has probably lost. */
   private boolean tryEvictConnection(String subject, @Nullable String sessionKey) {
     for (Attachment attachment : attachments) {
-      if (!attachment.isClosed && attachment.sessionKey.equals(sessionKey) && attachment.subject.equals(subject) && attachment.evictionAction != null) {
+      if (!attachment.isClosed
+          && attachment.sessionKey.equals(sessionKey)
+          && attachment.subject.equals(subject)
+          && attachment.evictionAction != null) {
         attachment.evictionAction.run();
         return true;
       }

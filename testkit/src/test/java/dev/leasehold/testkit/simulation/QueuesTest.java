@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Service requests and feeds, through the calls that client libraries make. */
 class QueuesTest extends ScriptedClusterTestBase {
@@ -131,6 +132,18 @@ class QueuesTest extends ScriptedClusterTestBase {
             ObjectReply.Failure.class,
             failure -> assertThat(failure.code()).isEqualTo(ErrorCode.SCRIPT_ERROR));
     assertThat(callMethod("box/1", "pay", "{'timeoutMs':-1}")).contains("timeoutMs");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A group that claims before the topic's first entry is not stored",
+      withExceptions = AssertionError.class)
+  void storesGroupThatClaimsBeforeTheFirstEntry() {
+    callMethod(FEED, "claim", "{'group':'early'}");
+    callMethod("box/1", "post", "{'first':0}");
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(callMethod(FEED, "deleteGroup", "{'group':'early'}")).isEqualTo("true");
   }
 
   @Test
