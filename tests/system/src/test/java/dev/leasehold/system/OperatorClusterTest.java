@@ -44,7 +44,7 @@ import org.junit.jupiter.api.io.TempDir;
 class OperatorClusterTest {
   private static final String PROBE_SCRIPT =
       """
-      import { defineObject } from "leasehold";
+      import { defineObject, refuse } from "leasehold";
       export default defineObject({
         init: () => ({ count: 0, isOpen: false }),
         methods: {
@@ -69,6 +69,19 @@ class OperatorClusterTest {
             ctx.state.count += 1;
           },
           async poll(ctx, { target }) { while (await ctx.call(target, "getCountSlowly") === 0); },
+          async buyWithRefund(ctx, { delayMs }) {
+            let isDelivered = false;
+            ctx.state.openCount = (ctx.state.openCount ?? 0) + 1;
+            try {
+              isDelivered = await ctx.call("probe/shop", "deliverItem", { delayMs });
+              ctx.balances.mint("tokens", 1);
+              refuse("bag_full");
+            } finally {
+              ctx.state.openCount -= 1;
+              if (!isDelivered) ctx.balances.mint("tokens", 30);
+            }
+          },
+          deliverItem: (ctx, { delayMs }) => ctx.sleep(delayMs).then(() => true),
         },
         queries: {
           getCount: (ctx) => ctx.state.count,
@@ -446,6 +459,54 @@ class OperatorClusterTest {
   }
 
   @Test
+  void withholdsRefundOfFailedTurnUntilRetry() throws Exception {
+    assertThat(
+            runCommand("call", "probe/refused", "buyWithRefund", "{\"delayMs\":1}")
+                .requireFailure())
+        .contains("bag_full");
+
+    assertRetryPaysRefundOnce("probe/refused");
+  }
+
+  @Test
+  void withholdsRefundOfCancelledHandlerUntilRetry() throws Exception {
+    try (ExecutorService threads = Executors.newCachedThreadPool()) {
+      var call =
+          threads.submit(
+              () ->
+                  runCommand("call", "probe/cancelled", "buyWithRefund", "{\"delayMs\":3600000}"));
+      for (String objectId : List.of("probe/cancelled", "probe/shop")) {
+        cancelHandler(objectId);
+      }
+      assertThat(call.get().requireFailure()).contains("cancelled the handler");
+    }
+
+    assertRetryPaysRefundOnce("probe/cancelled");
+  }
+
+  private void assertRetryPaysRefundOnce(String objectId) throws Exception {
+    JsonNode object = readJson("inspect", objectId);
+    assertThat(object.at("/state/openCount").asInt(-1)).isZero();
+    assertThat(object.get("balances")).isEmpty();
+    JsonNode letters = readJson("dead-letters", "list").path("deadLetters");
+    assertThat(letters.findValuesAsText("error"))
+        .singleElement()
+        .asString()
+        .contains("withheld: mint tokens 30");
+    String id = letters.at("/0/id").asText();
+
+    try (ExecutorService threads = Executors.newCachedThreadPool()) {
+      IntStream.range(0, 3)
+          .forEach(_ -> threads.execute(() -> runCommand("dead-letters", "retry", id)));
+    }
+    runCommand("dead-letters", "retry", id).requireFailure();
+
+    assertThat(readJson("inspect", objectId).at("/balances/tokens").asInt()).isEqualTo(30);
+    runCommand("call", objectId, "burn", "{\"amount\":30}").requireSuccess();
+    assertThat(readJson("dead-letters", "list").path("deadLetters")).isEmpty();
+  }
+
+  @Test
   void keepsDeadLetterUntilRetrySucceedsAndAppliesItOnce() throws Exception {
     for (int index = 0; index < 2; index++) {
       runCommand("call", "probe/sender", "post", "{\"to\":\"probe/receiver\"}").requireSuccess();
@@ -489,6 +550,13 @@ class OperatorClusterTest {
         CompletableFuture.supplyAsync(
             () -> runCommand("call", "probe/poller", "poll", "{\"target\":\"probe/target\"}"),
             Thread.ofPlatform()::start);
+
+    cancelHandler("probe/poller");
+
+    assertThat(call.join().requireFailure()).contains("cancel");
+  }
+
+  private static void cancelHandler(String objectId) throws Exception {
     List<JsonNode> handlers = new ArrayList<>();
     Polling.awaitCondition(
         "the handler is listed",
@@ -497,13 +565,11 @@ class OperatorClusterTest {
                 readJson("handlers", "list")
                     .path("handlers")
                     .valueStream()
-                    .filter(row -> row.path("object").asText().equals("probe/poller"))
+                    .filter(row -> row.path("object").asText().equals(objectId))
                     .toList()));
 
-    runCommand("handlers", "cancel", "probe/poller", handlers.getFirst().path("handlerId"))
+    runCommand("handlers", "cancel", objectId, handlers.getFirst().path("handlerId"))
         .requireSuccess();
-
-    assertThat(call.join().requireFailure()).contains("cancel");
   }
 
   @Test
