@@ -64,7 +64,7 @@ record RunningReleases(Release active, Release base) {
         (canaryPercent == null ? scripts : keepWorldSettings(scripts)).sources(),
         scripts.manifest(),
         canaryPercent == null ? null : createCanary(scripts, canaryPercent),
-        reversals);
+        reversals).withPredecessor(active, base);
   }
 
   /** Returns {@code scripts} with the current world settings instead of its own. */

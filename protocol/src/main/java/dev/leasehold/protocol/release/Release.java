@@ -1,5 +1,7 @@
 package dev.leasehold.protocol.release;
 
+import java.util.ArrayList;
+import java.util.List;
 import dev.leasehold.protocol.codec.Added;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -11,13 +13,19 @@ import org.jspecify.annotations.Nullable;
  * @param sources JavaScript source text by path, such as {@code scripts/orc.js}
  * @param canary null if every object runs these scripts
  * @param reversals by name, the types whose {@code stateVersion} has fallen and not risen since
+ * @param replacedVersions the other state versions that earlier releases had
  */
 public record Release(
     int number,
     Map<String, String> sources,
     ReleaseManifest manifest,
     @Added @Nullable Canary canary,
-    @Added Map<String, Reversal> reversals) {
+    @Added Map<String, Reversal> reversals,
+    @Added List<ReplacedVersion> replacedVersions) {
+
+  /** {@code release} was the last active one under which {@code type} had {@code stateVersion}. */
+  public record ReplacedVersion(String type, int stateVersion, int release) {}
+
   /**
    * Objects above {@code stateVersion} return to it by the reverse migrations of {@code release}.
    */
@@ -27,8 +35,36 @@ public record Release(
     this(number, sources, manifest, null, Map.of());
   }
 
+  public Release(int number, Map<String, String> sources, ReleaseManifest manifest, @Nullable Canary canary, Map<String, Reversal> reversals) {
+    this(number, sources, manifest, canary, reversals, List.of());
+  }
+
   public Release withNumber(int newNumber) {
-    return new Release(newNumber, sources, manifest, canary, reversals);
+    return new Release(newNumber, sources, manifest, canary, reversals, replacedVersions);
+  }
+
+  /** Returns this release as the successor of {@code active}, whose base is {@code base}. */
+  public Release withPredecessor(Release active, Release base) {
+    List<ReplacedVersion> replaced = new ArrayList<>(active.replacedVersions);
+    for (Release running : List.of(base, active)) {
+      for (TypeManifest type : running.manifest.types()) {
+        replaced.removeIf(entry -> entry.type.equals(type.name()) && entry.stateVersion == type.stateVersion());
+        TypeManifest next = manifest.findType(type.name());
+        if (next == null || next.stateVersion() != type.stateVersion()) {
+          replaced.add(new ReplacedVersion(type.name(), type.stateVersion(), active.number));
+        }
+      }
+    }
+    return new Release(number, sources, manifest, canary, reversals, List.copyOf(replaced));
+  }
+
+  /** Returns the {@link ReplacedVersion#release} for these values, or 0. */
+  public int findLastRelease(String typeName, int stateVersion) {
+    return replacedVersions.stream()
+        .filter(entry -> entry.type.equals(typeName) && entry.stateVersion == stateVersion)
+        .mapToInt(ReplacedVersion::release)
+        .findFirst()
+        .orElse(0);
   }
 
   /** Returns the release that {@code objectId} runs while this one is active. */

@@ -279,6 +279,9 @@ final class ActivationDriver implements Scheduler.Tasks {
         || !releases.requireRelease(reversingNumber, activation)) {
       return false;
     }
+    if (!activation.canMigrate() && !releases.requireRelease(releases.selectReleaseBeforeMigration(activation), activation)) {
+      return false;
+    }
     for (int number : activation.listUsedReleases()) {
       if (!releases.requireRelease(number, activation)) {
         return false;
@@ -352,6 +355,12 @@ final class ActivationDriver implements Scheduler.Tasks {
       // A hold would add to the delay of a failover, and is futile while a handler sleeps.
       boolean skipsHold = isFirstBinding || activation.getLog().findEarliestSleep() != null;
       long holdNanos = skipsHold ? 0 : MigrationWait.INITIAL_HOLD_NANOS;
+      int waitingNumber = releases.selectReleaseBeforeMigration(activation);
+      if (waitingNumber > activation.getReleaseNumber()) {
+        activation.invalidateBinding();
+        activation.bindType(releases.getActiveNumber(), releases.findType(waitingNumber, activation.objectId));
+        activation.adoptRelease();
+      }
       activation.awaitMigration(
           releases.findType(activation.getReleaseNumber(), activation.objectId),
           new MigrationWait(activation.getScript(), clock.getNanoTime(), holdNanos));

@@ -63,7 +63,7 @@ final class RuntimeScripts {
         sources,
         new ReleaseManifest(types, release.manifest().loadTimeMillis()),
         release.canary(),
-        release.reversals());
+        release.reversals(), release.replacedVersions());
   }
 
   private static String readSource(String path) {
