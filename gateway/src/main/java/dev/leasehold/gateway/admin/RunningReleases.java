@@ -60,11 +60,12 @@ record RunningReleases(Release active, Release base) {
       }
     }
     return new Release(
-        0,
-        (canaryPercent == null ? scripts : keepWorldSettings(scripts)).sources(),
-        scripts.manifest(),
-        canaryPercent == null ? null : createCanary(scripts, canaryPercent),
-        reversals).withPredecessor(active, base);
+            0,
+            (canaryPercent == null ? scripts : keepWorldSettings(scripts)).sources(),
+            scripts.manifest(),
+            canaryPercent == null ? null : createCanary(scripts, canaryPercent),
+            reversals)
+        .withPredecessor(active, base);
   }
 
   /** Returns {@code scripts} with the current world settings instead of its own. */

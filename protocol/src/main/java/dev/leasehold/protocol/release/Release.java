@@ -1,8 +1,8 @@
 package dev.leasehold.protocol.release;
 
+import dev.leasehold.protocol.codec.Added;
 import java.util.ArrayList;
 import java.util.List;
-import dev.leasehold.protocol.codec.Added;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +35,12 @@ public record Release(
     this(number, sources, manifest, null, Map.of());
   }
 
-  public Release(int number, Map<String, String> sources, ReleaseManifest manifest, @Nullable Canary canary, Map<String, Reversal> reversals) {
+  public Release(
+      int number,
+      Map<String, String> sources,
+      ReleaseManifest manifest,
+      @Nullable Canary canary,
+      Map<String, Reversal> reversals) {
     this(number, sources, manifest, canary, reversals, List.of());
   }
 
@@ -48,7 +53,8 @@ public record Release(
     List<ReplacedVersion> replaced = new ArrayList<>(active.replacedVersions);
     for (Release running : List.of(base, active)) {
       for (TypeManifest type : running.manifest.types()) {
-        replaced.removeIf(entry -> entry.type.equals(type.name()) && entry.stateVersion == type.stateVersion());
+        replaced.removeIf(
+            entry -> entry.type.equals(type.name()) && entry.stateVersion == type.stateVersion());
         TypeManifest next = manifest.findType(type.name());
         if (next == null || next.stateVersion() != type.stateVersion()) {
           replaced.add(new ReplacedVersion(type.name(), type.stateVersion(), active.number));

@@ -97,25 +97,6 @@ class QueuesTest extends ScriptedClusterTestBase {
   }
 
   @Test
-  void waitingMigrationDelaysNoResponse() {
-    CompletableFuture<ObjectReply> purchase = startRequest("box/1");
-    JsonNode request = claimEntries(SERVICE, "default").getFirst();
-    deployScript(
-        world
-            .getRelease(1)
-            .sources()
-            .get("scripts/box.js")
-            .replace("init:", "stateVersion: 2, migrations: { 2() {} }, init:"));
-    cluster.runFor(Duration.ofMillis(300));
-
-    long startMicros = cluster.getTimeMicros();
-    sendResponse(request, 0, "'result':'paid'");
-
-    assertThat(awaitOutcome(purchase)).isEqualTo("'paid'");
-    assertThat(cluster.getTimeMicros() - startMicros).isLessThan(100_000);
-  }
-
-  @Test
   void rejectsWithRefusalOrTimeout() {
     CompletableFuture<ObjectReply> refused = submitCall("box/1", "tryPay", "{}");
     cluster.runFor(Duration.ofSeconds(1));

@@ -37,6 +37,7 @@ class WaitingMigrationTest extends ScriptedClusterTestBase {
     if (restartsWorker) {
       cluster.killNode("worker-0");
       cluster.startNode("worker-0");
+      cluster.runFor(Duration.ofSeconds(1));
     }
 
     assertThat(callMethod("box/a", "getRelease", "{}")).isEqualTo("2");
@@ -50,7 +51,10 @@ class WaitingMigrationTest extends ScriptedClusterTestBase {
   private void deploySuccessor(int number, String migration) {
     Map<String, String> sources = Map.of("scripts/box.js", SCRIPT.formatted(number, migration));
     Release active = world.getRelease(number - 1);
-    world.addRelease(_ -> new Release(number, sources, ScriptEngine.validate(sources)).withPredecessor(active, active));
+    world.addRelease(
+        _ ->
+            new Release(number, sources, ScriptEngine.validate(sources))
+                .withPredecessor(active, active));
     cluster.waitFor(cluster.deployNextRelease());
   }
 }

@@ -279,7 +279,9 @@ final class ActivationDriver implements Scheduler.Tasks {
         || !releases.requireRelease(reversingNumber, activation)) {
       return false;
     }
-    if (!activation.canMigrate() && !releases.requireRelease(releases.selectReleaseBeforeMigration(activation), activation)) {
+    if (!activation.canMigrate()
+        && !releases.requireRelease(
+            releases.selectReleaseBeforeMigration(activation), activation)) {
       return false;
     }
     for (int number : activation.listUsedReleases()) {
@@ -358,7 +360,8 @@ final class ActivationDriver implements Scheduler.Tasks {
       int waitingNumber = releases.selectReleaseBeforeMigration(activation);
       if (waitingNumber > activation.getReleaseNumber()) {
         activation.invalidateBinding();
-        activation.bindType(releases.getActiveNumber(), releases.findType(waitingNumber, activation.objectId));
+        activation.bindType(
+            releases.getActiveNumber(), releases.findType(waitingNumber, activation.objectId));
         activation.adoptRelease();
       }
       activation.awaitMigration(

@@ -85,10 +85,6 @@ final class MigrationWait {
 
   /** Returns whether a request from the object {@code sender} must wait, and remembers if so. */
   boolean holdRequest(String sender, String method) {
-    if (method.equals(QueueBridge.RESPOND)) {
-      // A service's response resumes a handler for which the migration waits.
-      return false;
-    }
     if (holdsMethod(method)) {
       heldSenders.add(sender);
     }

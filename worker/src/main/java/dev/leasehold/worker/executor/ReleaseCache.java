@@ -103,21 +103,28 @@ final class ReleaseCache {
 
   /**
    * Returns the latest release for the state version of {@code activation}, which it runs while its
-   * migration waits. Its header names only the release of its last record. If the result is not loaded,
-   * it is preliminary.
+   * migration waits. Its header names only the release of its last record. If the result is not
+   * loaded, it is preliminary.
    */
   int selectReleaseBeforeMigration(Activation activation) {
     int stateVersion = activation.getScript().getStateVersion();
     Release active = findActiveRelease();
-    int lastNumber = active == null ? 0 : active.findLastRelease(ObjectIds.getType(activation.objectId), stateVersion);
+    int lastNumber =
+        active == null
+            ? 0
+            : active.findLastRelease(ObjectIds.getType(activation.objectId), stateVersion);
     Entry last = entries.get(lastNumber);
     if (last != null) {
       TypeBinding type = findType(lastNumber, activation.objectId);
       Release release = last.scripts().getRelease();
-      lastNumber = type != null && type.manifest.stateVersion() == stateVersion ? release.selectRelease(activation.objectId) : release.getBaseNumber();
+      lastNumber =
+          type != null && type.manifest.stateVersion() == stateVersion
+              ? release.selectRelease(activation.objectId)
+              : release.getBaseNumber();
     }
     TypeBinding selected = findType(lastNumber, activation.objectId);
-    return isLoaded(lastNumber) && (selected == null || selected.manifest.stateVersion() != stateVersion)
+    return isLoaded(lastNumber)
+            && (selected == null || selected.manifest.stateVersion() != stateVersion)
         ? activation.getReleaseNumber()
         : Math.max(lastNumber, activation.getReleaseNumber());
   }

@@ -63,7 +63,8 @@ final class RuntimeScripts {
         sources,
         new ReleaseManifest(types, release.manifest().loadTimeMillis()),
         release.canary(),
-        release.reversals(), release.replacedVersions());
+        release.reversals(),
+        release.replacedVersions());
   }
 
   private static String readSource(String path) {
