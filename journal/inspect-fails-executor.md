@@ -7,7 +7,7 @@
 **Cause.** The reply had the whole state, and the transport throws above its frame limit.
 
 **Fix.** The JSON writer stops at 32 MiB, and the reply then has `stateOmittedReason` instead of `state`. It still has the version and the
-custody, which `object edit` and `import` need. Any operator's reply above 64 MiB, as for a million long item IDs, is `too_large`.
+custody, which `object edit` and `import` need. Long lists are [truncated](inspect-of-long-lists.md).
 
 **Cost.** A larger state can be read only with `export` or with queries.
 

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -87,6 +88,9 @@ public record WorldFiles(
         String path = ModulePaths.SCRIPT_DIRECTORY + scriptsDirectory.relativize(file);
         if (isEntryPoint(path)) {
           paths.add(path);
+        } else if (path.indexOf('/') == path.lastIndexOf('/')
+            && isEntryPoint(path.toLowerCase(Locale.ROOT))) {
+          throw new IOException(file + " would define no type; write its extension in lower case");
         }
         if (!path.contains("/.")) {
           inputs.add(file);
@@ -98,6 +102,8 @@ public record WorldFiles(
     }
     if (Files.exists(worldDirectory.resolve(ModulePaths.SETTINGS_FILE))) {
       paths.add(ModulePaths.SETTINGS_FILE);
+    } else {
+      refuseMisnamedSettings(worldDirectory);
     }
     WorldFiles world =
         new WorldFiles(
@@ -143,6 +149,16 @@ public record WorldFiles(
       output.files().put(ModulePaths.SETTINGS_FILE, settings);
     }
     return output.files();
+  }
+
+  private static void refuseMisnamedSettings(Path worldDirectory) throws IOException {
+    try (Stream<Path> files = Files.list(worldDirectory)) {
+      for (Path file : files.toList()) {
+        if (String.valueOf(file.getFileName()).equalsIgnoreCase(ModulePaths.SETTINGS_FILE)) {
+          throw new IOException(file + " would be ignored; write its name in lower case");
+        }
+      }
+    }
   }
 
   private static boolean isEntryPoint(String path) {

@@ -254,7 +254,17 @@ final class ExistingObjects {
   private Set<String> fetchHeldItems(String holder) throws IOException, InterruptedException {
     Set<String> items = new HashSet<>();
     JsonNode object = client.inspectObject(holder);
-    if (object != null) {
+    if (object != null && object.has("omittedItemCount")) {
+      Auditor.auditWorld(
+          adminClient,
+          progressListener,
+          (header, log) -> {
+            if (header.objectId().equals(holder)) {
+              items.addAll(log.getExchanges().getLedger().listItems(null, 0, Integer.MAX_VALUE));
+              items.addAll(log.getExchanges().getLedger().listReservedItems());
+            }
+          });
+    } else if (object != null) {
       object.path("inventory").forEach(item -> items.add(item.asText()));
       object.path("reserved").forEach(item -> items.add(item.asText()));
     }

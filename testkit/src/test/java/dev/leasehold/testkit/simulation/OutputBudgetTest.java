@@ -35,6 +35,11 @@ class OutputBudgetTest extends ScriptedClusterTestBase {
             addKey(ctx) { ctx.state[String(ctx.state.count++).padEnd(1 << 20)] = 1; },
             setText(ctx) { ctx.state.text = String(ctx.state.count++ % 10).repeat(1 << 20); },
             addTiles(ctx) { ctx.state.regions.push(String.fromCharCode(1).repeat(6 << 20)); },
+            addTimers(ctx) {
+              for (let index = 0; index < 1000; index++) {
+                ctx.setTimer(String(ctx.state.count++).padEnd(256, String.fromCharCode(1)), 1e9, "receive");
+              }
+            },
             addRegion(ctx) { ctx.state.regions.push(String(ctx.state.count++).padEnd(1 << 20)); },
           },
           queries: { getCount: (ctx) => ctx.state.count, getMap: () => "x".repeat(4 << 20) },
@@ -144,6 +149,16 @@ class OutputBudgetTest extends ScriptedClusterTestBase {
                         .thenApply(ObjectReply.Success.class::isInstance))
             .toList();
     replies.forEach(reply -> assertThat(cluster.waitFor(reply)).isTrue());
+  }
+
+  @Test
+  void inspectionTruncatesListsWhoseJsonIsTooLarge() {
+    IntStream.range(0, 45).forEach(_ -> callMethod("box/1", "addTimers", "{}"));
+    String description =
+        awaitOutcome(
+            cluster.submitRequest(
+                "box/1", GatewayMessage.CallMode.READ, new ObjectRequest.Inspect()));
+    assertThat(description).contains("'version':45", "'omittedTimerCount':44000");
   }
 
   @Test

@@ -27,6 +27,7 @@ final class OperatorRequests {
   // A result passes through the shard's leader as one message.
   private static final int MAX_STATE_JSON_BYTES = 32 << 20;
   private static final int MAX_RESULT_BYTES = 64 << 20;
+  private static final int TRUNCATED_LIST_LENGTH = 1_000;
 
   private interface JsonContent {
     void write(JsonGenerator json) throws IOException;
@@ -55,7 +56,7 @@ final class OperatorRequests {
       failure = RequestFailures.createMissingObject(activation);
     } else {
       switch (request) {
-        case ObjectRequest.Inspect _ -> result = encodeJson(json -> writeObject(activation, json));
+        case ObjectRequest.Inspect _ -> result = describeObject(activation);
         case ObjectRequest.ListHandlers _ ->
             result = encodeJson(json -> writeHandlers(activation, json));
         case ObjectRequest.GetHistory _ ->
@@ -137,7 +138,28 @@ final class OperatorRequests {
             activation.objectId + " has no suspended handler " + handlerId);
   }
 
-  private void writeObject(Activation activation, JsonGenerator json) throws IOException {
+  private byte[] describeObject(Activation activation) {
+    byte[] description = encodeJson(json -> writeObject(activation, Integer.MAX_VALUE, json));
+    return description.length <= MAX_RESULT_BYTES
+        ? description
+        : encodeJson(json -> writeObject(activation, TRUNCATED_LIST_LENGTH, json));
+  }
+
+  /**
+   * Returns the first {@code maxLength} values, and writes the number of any others as {@code
+   * countField}.
+   */
+  private static <T> List<T> truncateList(
+      List<T> values, int maxLength, String countField, JsonGenerator json) throws IOException {
+    if (values.size() <= maxLength) {
+      return values;
+    }
+    json.writeNumberField(countField, values.size() - maxLength);
+    return values.subList(0, maxLength);
+  }
+
+  private void writeObject(Activation activation, int maxListLength, JsonGenerator json)
+      throws IOException {
     AssetLedger custody = activation.getLog().getExchanges().getLedger();
     json.writeStartObject();
     json.writeStringField("id", activation.objectId);
@@ -149,13 +171,17 @@ final class OperatorRequests {
     json.writeBooleanField("ticking", activation.isTicking());
     json.writeNumberField("stateVersion", activation.getScript().getStateVersion());
     writeState(activation, json);
-    writeItems("inventory", custody.listItems(null, 0, Integer.MAX_VALUE), json);
+    List<String> items = custody.listItems(null, 0, Integer.MAX_VALUE);
+    writeItems("inventory", truncateList(items, maxListLength, "omittedItemCount", json), json);
     writeItems("reserved", custody.listReservedItems(), json);
     writeBalances("balances", custody.getBalances(), json);
     writeBalances("reservedBalances", custody.getReservedBalances(), json);
     json.writeStringField("holder", custody.getHolder());
+    List<ObjectTimer> timers =
+        truncateList(
+            activation.getSchedule().listTimers(), maxListLength, "omittedTimerCount", json);
     json.writeArrayFieldStart("timers");
-    for (ObjectTimer timer : activation.getSchedule().listTimers()) {
+    for (ObjectTimer timer : timers) {
       json.writeStartObject();
       json.writeStringField("name", timer.name());
       json.writeStringField("method", timer.method());

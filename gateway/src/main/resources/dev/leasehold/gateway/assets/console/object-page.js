@@ -99,16 +99,17 @@ function renderMethodButtons(container, label, names) {
 function renderObject(page, object) {
   page.setError("object", object.blockedReason);
   const items = [...object.reserved, ...object.inventory];
+  const itemCount = items.length + (object.omittedItemCount ?? 0);
   renderDescriptionList(page.findElement("#lease"), {
     Owner: object.worker,
     Epoch: object.epoch,
     Version: object.version,
     Release: object.release,
     Tick: object.tickNumber,
-    Timers: object.timers.length,
+    Timers: object.timers.length + (object.omittedTimerCount ?? 0),
     "Suspended handlers": object.suspendedHandlerCount,
     Holder: object.holder && createPageLink("object", object.holder),
-    Items: items.length > MAX_ROW_COUNT ? `${items.length} (${MAX_ROW_COUNT} listed)` : items.length,
+    Items: itemCount > MAX_ROW_COUNT ? `${itemCount} (${MAX_ROW_COUNT} listed)` : itemCount,
   });
   updateChildren(page.findElement("#state"), [new Text(object.stateOmittedReason ?? formatJson(object.state))]);
   const reservedBalances = Object.entries(object.reservedBalances).map(([currency, amount]) => [
