@@ -1,5 +1,8 @@
 package dev.leasehold.object.bulk;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+import java.util.Collections;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -76,6 +79,18 @@ final class ObjectLineTest {
     assertThat(parseLine("{\"id\":\"orc/é\",\"state\":" + state + "}").state())
         .asString(UTF_8)
         .isEqualTo(state);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An import refuses a state within its limit if it has over 96 MiB as UTF-8",
+      withExceptions = AssertionError.class)
+  void acceptsStateOf33MebiNonAsciiCharacters() {
+    String text = '"' + "田".repeat(1 << 20) + '"';
+    byte[] state = ("{\"texts\":" + Collections.nCopies(33, text) + "}").getBytes(UTF_8);
+    ObjectLine line = new ObjectLine("orc/1", state, 1, null, 0, Map.of(), null, 0, List.of(), false);
+    assertThatCode(() -> line.buildObject(new ReleaseManifest(List.of()), List.of(), false, ObjectHistory.NONE))
+        .doesNotThrowAnyException();
   }
 
   @Test
