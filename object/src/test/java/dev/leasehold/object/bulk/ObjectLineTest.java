@@ -1,10 +1,8 @@
 package dev.leasehold.object.bulk;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
-import java.util.Collections;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.leasehold.object.log.ObjectLog;
@@ -12,11 +10,13 @@ import dev.leasehold.protocol.release.ReleaseManifest;
 import dev.leasehold.protocol.release.TypeManifest;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class ObjectLineTest {
   @Test
@@ -88,8 +88,12 @@ final class ObjectLineTest {
   void acceptsStateOf33MebiNonAsciiCharacters() {
     String text = '"' + "田".repeat(1 << 20) + '"';
     byte[] state = ("{\"texts\":" + Collections.nCopies(33, text) + "}").getBytes(UTF_8);
-    ObjectLine line = new ObjectLine("orc/1", state, 1, null, 0, Map.of(), null, 0, List.of(), false);
-    assertThatCode(() -> line.buildObject(new ReleaseManifest(List.of()), List.of(), false, ObjectHistory.NONE))
+    ObjectLine line =
+        new ObjectLine("orc/1", state, 1, null, 0, Map.of(), null, 0, List.of(), false);
+    assertThatCode(
+            () ->
+                line.buildObject(
+                    new ReleaseManifest(List.of()), List.of(), false, ObjectHistory.NONE))
         .doesNotThrowAnyException();
   }
 
