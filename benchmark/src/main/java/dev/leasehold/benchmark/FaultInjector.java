@@ -226,11 +226,11 @@ final class FaultInjector {
                 inspection.at("/state/probeCount").longValue()));
   }
 
-  /** Waits until the running workers hold every ticking object that is not moving between them. */
+  /** Waits until every ticking object has been placed on a running worker. */
   void waitForTickingObjects() {
     LongSupplier countTicking =
         () -> (long) sampler.takeSample().getValue(Quantity.TICKING_OBJECTS);
-    var progress = new PlacementProgress(tickingObjects.size());
+    var progress = new PlacementProgress(tickingObjects, () -> cluster.getApi().listActiveObjects());
     if (!Polling.waitUntil(
         RECOVERY_TIMEOUT,
         RECOVERY_POLL_INTERVAL,

@@ -38,6 +38,10 @@ final class TickWindow {
         .minusNanos(System.nanoTime() - earliestStartNanos);
   }
 
+  long countElapsedIntervals() {
+    return Math.ceilDiv(System.nanoTime() - earliestStartNanos, TICK_INTERVAL.toNanos());
+  }
+
   /** Allows for one tick that was due, but had not run, at the pause. */
   long getMinTickCount() {
     return (earliestEndNanos - latestStartNanos) / TICK_INTERVAL.toNanos() - 1;

@@ -1,5 +1,6 @@
 package dev.leasehold.benchmark;
 
+import java.util.function.Supplier;
 import dev.leasehold.benchmark.access.TargetCluster;
 import dev.leasehold.benchmark.load.LatencySummary;
 import dev.leasehold.benchmark.load.LoadGenerator;
@@ -95,12 +96,15 @@ public final class WorldBenchmark {
         new PhaseSchedule(options, cluster, run, installer, injector, runner).runPhases();
         timeline.stopSampling();
         generator.drainCommands();
-        TickStatus tickStatus =
-            TickStatus.waitUntilOnSchedule(
-                tickingObjects.size(), () -> sampler.measureTickLateness(TickWindow.TICK_INTERVAL));
+        Supplier<LatencySummary> observeInterval = () -> sampler.measureTickLateness(TickWindow.TICK_INTERVAL);
+TickStatus tickStatus = TickStatus.waitUntilOnSchedule(tickingObjects.size(), observeInterval);
         progress.accept("Ticks after the load: " + tickStatus);
         isOnSchedule = tickStatus == TickStatus.ON_SCHEDULE;
-        verifyWorld(before, run, tickWindow, tickStatus);
+        if (tickStatus == TickStatus.CATCHING_UP) {
+  long maxBacklog = tickingObjects.size() * tickWindow.countElapsedIntervals();
+  progress.accept("Ticks after the catch-up: " + TickStatus.waitForCatchUp(tickingObjects.size(), maxBacklog, observeInterval));
+}
+verifyWorld(before, run, tickWindow);
         idleChain = IdleChain.measureLatency(cluster, violations);
       } catch (IOException | RuntimeException e) {
         failure = e.toString();
@@ -154,7 +158,7 @@ public final class WorldBenchmark {
   }
 
   private void verifyWorld(
-      WorldSnapshot before, Workload.Run run, TickWindow tickWindow, TickStatus tickStatus)
+      WorldSnapshot before, Workload.Run run, TickWindow tickWindow)
       throws IOException, InterruptedException {
     tickWindow.pauseTicks();
     Duration clockShift = tickWindow.measureClockShift();
@@ -168,9 +172,7 @@ public final class WorldBenchmark {
     run.waitForTimers();
     WorldSnapshot after = readIdleWorld();
     var verifier = new SnapshotVerifier(before, after, violations);
-    // Ticks that an overloaded cluster has yet to run are late, not lost.
-    verifier.verifyTicks(
-        tickStatus == TickStatus.CATCHING_UP ? 1 : tickWindow.getMinTickCount(),
+    verifier.verifyTicks( tickWindow.getMinTickCount(),
         tickWindow.getMaxTickCount());
     verifier.verifyMigrations(workload.getMigratedType(), installer.getStateVersion() - 1);
     verifier.verifyAssets(workload.getItemCount(), run.getMovedItems(), reader);

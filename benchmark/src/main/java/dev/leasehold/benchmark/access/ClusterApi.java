@@ -110,14 +110,20 @@ public final class ClusterApi {
 
   /** Returns the IDs of the objects that are active on {@code worker}. */
   public Set<String> listObjects(String worker) {
+    return listObjectIds(ACTIVE_OBJECTS_PATH + "&worker=" + worker);
+  }
+
+  /** Returns the IDs of the objects that have an owner. */
+  public Set<String> listActiveObjects() {
+    return listObjectIds(ACTIVE_OBJECTS_PATH);
+  }
+
+  private Set<String> listObjectIds(String path) {
     Set<String> ids = new HashSet<>();
     for (String cursor = ""; cursor != null; ) {
       JsonNode page =
           get(
-              ACTIVE_OBJECTS_PATH
-                  + "&limit=10000&worker="
-                  + worker
-                  + "&after="
+              path + "&limit=10000&after="
                   + AdminClient.encode(cursor));
       page.required("objects").forEach(object -> ids.add(object.required("id").textValue()));
       cursor = page.path("next").textValue();

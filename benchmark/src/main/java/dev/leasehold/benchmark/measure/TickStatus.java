@@ -1,5 +1,6 @@
 package dev.leasehold.benchmark.measure;
 
+import java.util.concurrent.atomic.LongAdder;
 import dev.leasehold.benchmark.load.LatencySummary;
 import java.util.function.Supplier;
 
@@ -35,7 +36,29 @@ public enum TickStatus {
       } else if (lateness.count() >= MIN_TICK_FRACTION * objectCount) {
         return ON_SCHEDULE;
       } else if (intervalCount >= MAX_CATCH_UP_INTERVAL_COUNT + MAX_STALL_INTERVAL_COUNT) {
-        return STALLED;
+        return STALLED; } } }
+
+  /**
+   * Continues the wait after {@link #CATCHING_UP} for as long as the backlog of ticks shrinks, and
+   * until {@code maxBacklog} of them have run.
+   */
+  public static TickStatus waitForCatchUp(
+      int objectCount, long maxBacklog, Supplier<LatencySummary> observeInterval) {
+    LongAdder extraTickCount = new LongAdder();
+    while (true) {
+      long previousCount = extraTickCount.sum();
+      TickStatus status =
+          waitUntilOnSchedule(
+              objectCount,
+              () -> {
+                LatencySummary lateness = observeInterval.get();
+                extraTickCount.add(lateness.count() - objectCount);
+                return lateness;
+              });
+      if (status != CATCHING_UP
+          || extraTickCount.sum() <= previousCount
+          || extraTickCount.sum() > maxBacklog) {
+        return status;
       }
     }
   }

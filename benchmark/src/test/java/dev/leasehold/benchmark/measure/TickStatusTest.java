@@ -31,6 +31,17 @@ class TickStatusTest {
     assertThat(observeIntervals(LATE, ONE_WORKER_STALLED)).isEqualTo(TickStatus.STALLED);
   }
 
+  @Test
+  void waitsForALongCatchUpWhileItsBacklogShrinks() {
+    assertThat(TickStatus.waitForCatchUp(OBJECT_COUNT, 200_000, () -> ++intervalCount < 100 ? LATE : ON_TIME))
+        .isEqualTo(TickStatus.ON_SCHEDULE);
+    assertThat(TickStatus.waitForCatchUp(OBJECT_COUNT, 200_000, () -> LATE))
+        .isEqualTo(TickStatus.CATCHING_UP);
+    var fallingBehind = new LatencySummary(900, 5000, 5000, 5000, 10_000);
+    assertThat(TickStatus.waitForCatchUp(OBJECT_COUNT, 200_000, () -> fallingBehind))
+        .isEqualTo(TickStatus.CATCHING_UP);
+  }
+
   /** The last of {@code intervals} repeats. */
   private TickStatus observeIntervals(LatencySummary... intervals) {
     return TickStatus.waitUntilOnSchedule(
