@@ -1,5 +1,8 @@
 package dev.leasehold.testkit.simulation;
 
+import dev.leasehold.protocol.object.ObjectRequest;
+import dev.leasehold.protocol.shard.GatewayMessage.CallMode;
+import dev.leasehold.protocol.object.ObjectReply;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -30,6 +33,7 @@ class TimeShareTest extends ScriptedClusterTestBase {
       export default defineObject({
         methods: {
           touch() {},
+          ping() {},
           async relay(ctx, { index }) {
             if (index < 4) await ctx.call(`leaf/relay-${index}`, "relay", { index: index + 1 });
           },
@@ -38,6 +42,7 @@ class TimeShareTest extends ScriptedClusterTestBase {
       """;
   private static final int BOX_COUNT = 100;
   private static final int LEAF_COUNT = 1_000;
+  private static final int OVERLOADED_LEAF_COUNT = 20;
 
   TimeShareTest() {
     super(Map.of("scripts/box.js", BOX_SCRIPT, "scripts/leaf.js", LEAF_SCRIPT));
@@ -84,6 +89,47 @@ class TimeShareTest extends ScriptedClusterTestBase {
 
     assertThat(answerCount[0]).as("answered commands").isGreaterThan(1_000);
     assertThat(countTicks(0) - initialCount).as("ticks in 10 s").isGreaterThanOrEqualTo(4);
+  }
+
+  @Test
+  void overloadOfOneMethodRejectsNoCallOfAnother() {
+    int[] rejectionCount = startOverload();
+
+    for (int index = 0; index < OVERLOADED_LEAF_COUNT; index++) {
+      int initialCount = rejectionCount[0];
+      assertThat(callMethod("leaf/" + index, "ping", "{}")).isEqualTo("null");
+      cluster.runFor(Duration.ofSeconds(2));
+      assertThat(rejectionCount[0]).as("rejections of touch").isGreaterThan(initialCount);
+    }
+  }
+
+  @Test
+  void inspectionOvertakesTheCallsOfOtherObjects() {
+    startOverload();
+
+    for (int index = 0; index < OVERLOADED_LEAF_COUNT; index++) {
+      long startMicros = cluster.getTimeMicros();
+      assertThat(cluster.waitFor(cluster.submitRequest("leaf/" + index, CallMode.READ, new ObjectRequest.Inspect()))).isInstanceOf(ObjectReply.Success.class);
+      assertThat(cluster.getTimeMicros() - startMicros).isLessThan(400_000);
+    }
+  }
+
+  /** Sends calls of {@code touch} at a multiple of the capacity, and counts their rejections. */
+  private int[] startOverload() {
+    IntStream.range(0, OVERLOADED_LEAF_COUNT).forEach(index -> callMethod("leaf/" + index, "touch", "{}"));
+    getExecutorThread().setTurnCostNanos(20 * Scheduler.MILLISECOND);
+    int[] rejectionCount = {0};
+    cluster.scheduler.scheduleWhile(
+        200 * Scheduler.MILLISECOND,
+        () -> {
+          for (int index = 0; index < OVERLOADED_LEAF_COUNT; index++) {
+            submitCall("leaf/" + index, "touch", "{}")
+                .thenAccept(reply -> rejectionCount[0] += reply instanceof ObjectReply.Failure ? 1 : 0);
+          }
+          return true;
+        });
+    cluster.runFor(Duration.ofSeconds(10));
+    return rejectionCount;
   }
 
   private void repeatCall(String objectId, Runnable onAnswer) {
