@@ -197,8 +197,8 @@ final class Mailbox {
 
   private void countInput(Input input, int difference) {
     if (input instanceof Input.FromClient) {
-      commandCount += difference;
-    } else if (input.isClientMessage()) {
+      commandCount += difference; }
+ if (input.isClientMessage()) {
       clientMessageCount += difference;
     }
   }
