@@ -1,5 +1,7 @@
 package dev.leasehold.testkit.simulation;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.List;
 import dev.leasehold.protocol.object.ObjectRequest;
 import dev.leasehold.protocol.shard.GatewayMessage.CallMode;
 import dev.leasehold.protocol.object.ObjectReply;
@@ -34,6 +36,7 @@ class TimeShareTest extends ScriptedClusterTestBase {
         methods: {
           touch() {},
           ping() {},
+          writeLog() { console.log("slow"); },
           async relay(ctx, { index }) {
             if (index < 4) await ctx.call(`leaf/relay-${index}`, "relay", { index: index + 1 });
           },
@@ -105,13 +108,33 @@ class TimeShareTest extends ScriptedClusterTestBase {
 
   @Test
   void inspectionOvertakesTheCallsOfOtherObjects() {
-    startOverload();
+    IntStream.range(0, 100).forEach(index -> callMethod("leaf/" + index, "touch", "{}"));
+    getExecutorThread().setTurnCostNanos(2 * Scheduler.MILLISECOND);
+    List<CompletableFuture<ObjectReply>> replies =
+        IntStream.range(0, 100).mapToObj(index -> submitCall("leaf/" + index, "touch", "{}")).toList();
 
-    for (int index = 0; index < OVERLOADED_LEAF_COUNT; index++) {
-      long startMicros = cluster.getTimeMicros();
-      assertThat(cluster.waitFor(cluster.submitRequest("leaf/" + index, CallMode.READ, new ObjectRequest.Inspect()))).isInstanceOf(ObjectReply.Success.class);
-      assertThat(cluster.getTimeMicros() - startMicros).isLessThan(400_000);
-    }
+    ObjectReply inspection = cluster.waitFor(cluster.submitRequest("leaf/99", CallMode.READ, new ObjectRequest.Inspect()));
+
+    assertThat(inspection).isInstanceOf(ObjectReply.Success.class);
+    assertThat(replies.get(99)).isDone();
+    assertThat(replies.get(98)).isNotDone();
+  }
+
+  @Test
+  void objectWithShortTurnsGetsAsMuchTimeAsOneWithLongTurns() {
+    callMethod("leaf/hot", "ping", "{}");
+    SimulatedThread thread = getExecutorThread();
+    thread.setTurnCostNanos(Scheduler.MILLISECOND / 2);
+    thread.setClockListener(() -> { if (!cluster.getScriptLog().isEmpty()) { cluster.getScriptLog().clear(); thread.stallTask(200 * Scheduler.MILLISECOND); } });
+    IntStream.range(0, 20).forEach(_ -> submitCall("leaf/slow", "writeLog", "{}"));
+    long startMicros = cluster.getTimeMicros();
+
+    IntStream.range(0, 200)
+        .mapToObj(_ -> submitCall("leaf/hot", "ping", "{}"))
+        .toList()
+        .forEach(reply -> assertThat(awaitOutcome(reply)).isEqualTo("null"));
+
+    assertThat(cluster.getTimeMicros() - startMicros).isBetween(400_000L, 2_000_000L);
   }
 
   /** Sends calls of {@code touch} at a multiple of the capacity, and counts their rejections. */

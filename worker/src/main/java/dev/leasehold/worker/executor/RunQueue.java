@@ -1,5 +1,6 @@
 package dev.leasehold.worker.executor;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.function.ToLongFunction;
@@ -7,6 +8,9 @@ import java.util.function.ToLongFunction;
 /**
  * A FIFO queue of activations that prefetches their memory in groups. An object runs about once a
  * second, so each pointer on the way to its state is a cache miss. See journal/cache-misses.md.
+ *
+ * <p>A turn cannot be interrupted, so a visit may outlast many others. An activation with further
+ * inputs therefore stays first until it has run as long as the longest visit of the last round.
  */
 final class RunQueue implements Work {
   /** An activation is in at most one queue of each kind. */
@@ -27,6 +31,13 @@ final class RunQueue implements Work {
   private final Kind kind;
   private final ToLongFunction<Activation> visitor;
   private int prefetchedCount;
+ private long longestVisitNanos;
+ private int visitsUntilNextRound;
+ private @Nullable Activation visited;
+ private boolean isVisitedQueued;
+
+ /** The time of the consecutive visits to the first activation. */
+ private long usedNanos;
 
   @SuppressWarnings("UnusedVariable") // Keeps the JIT from removing the reads.
   private long sink;
@@ -44,7 +55,9 @@ final class RunQueue implements Work {
 
   /** Returns false if {@code activation} is queued already. */
   boolean addActivation(Activation activation) {
-    return activation.enterQueue(kind) && activations.add(activation);
+    if (!activation.enterQueue(kind)) { return false; }
+ if (activation.equals(visited)) { isVisitedQueued = true; } else { activations.addLast(activation); }
+ return true;
   }
 
   Activation getFirst() {
@@ -59,8 +72,28 @@ final class RunQueue implements Work {
     prefetchedCount--;
     Activation activation = activations.removeFirst();
     activation.leaveQueue(kind);
-    return visitor.applyAsLong(activation);
-  }
+    visited = activation;
+ isVisitedQueued = false;
+ long costNanos = visitor.applyAsLong(activation);
+ visited = null;
+ endVisit(activation, costNanos);
+ return costNanos; }
+
+ private void endVisit(Activation activation, long costNanos) {
+   usedNanos += costNanos;
+   // TickQueues relies on the first activation having waited longest.
+   if (isVisitedQueued && kind != Kind.TICKS && usedNanos + costNanos <= longestVisitNanos) {
+     activations.addFirst(activation);
+     prefetchedCount++;
+     return;
+   }
+   usedNanos = 0;
+   if (isVisitedQueued) { activations.addLast(activation); }
+   if (costNanos >= longestVisitNanos || --visitsUntilNextRound < 0) {
+     longestVisitNanos = costNanos;
+     visitsUntilNextRound = activations.size();
+   }
+ }
 
   private void prefetchGroup() {
     prefetchedCount = Math.min(GROUP_SIZE, activations.size());
