@@ -230,7 +230,8 @@ final class FaultInjector {
   void waitForTickingObjects() {
     LongSupplier countTicking =
         () -> (long) sampler.takeSample().getValue(Quantity.TICKING_OBJECTS);
-    var progress = new PlacementProgress(tickingObjects, () -> cluster.getApi().listActiveObjects());
+    var progress =
+        new PlacementProgress(tickingObjects, () -> cluster.getApi().listActiveObjects());
     if (!Polling.waitUntil(
         RECOVERY_TIMEOUT,
         RECOVERY_POLL_INTERVAL,

@@ -1,14 +1,15 @@
 package dev.leasehold.benchmark;
 
-import java.util.Set;
-import java.util.HashSet;
 import java.util.Collection;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides from samples of the workers' gauges when all objects have been placed. In a large fleet
- * some objects are always moving to their peers, so no sample may count all of them. Each object must then appear in a listing of the active objects.
+ * some objects are always moving to their peers, so no sample may count all of them. Each object
+ * must then appear in a listing of the active objects.
  */
 final class PlacementProgress {
   private static final double MAX_MOVING_FRACTION = 0.005;
@@ -17,12 +18,14 @@ final class PlacementProgress {
   private static final long SETTLING_NANOS = 5_000_000_000L;
 
   private final long objectCount;
- private final Set<String> unlistedIds;
- private final Supplier<Set<String>> listActiveObjects;
+  private final Set<String> unlistedIds;
+  private final Supplier<Set<String>> listActiveObjects;
   private @Nullable Long nearlyCompleteSinceNanos;
 
   PlacementProgress(Collection<String> objectIds, Supplier<Set<String>> listActiveObjects) {
- objectCount = objectIds.size(); unlistedIds = new HashSet<>(objectIds); this.listActiveObjects = listActiveObjects;
+    objectCount = objectIds.size();
+    unlistedIds = new HashSet<>(objectIds);
+    this.listActiveObjects = listActiveObjects;
   }
 
   boolean isComplete(long activeCount, long nowNanos) {
@@ -33,8 +36,12 @@ final class PlacementProgress {
     if (nearlyCompleteSinceNanos == null) {
       nearlyCompleteSinceNanos = nowNanos;
     }
-    if (activeCount >= objectCount) { return true; }
- if (nowNanos - nearlyCompleteSinceNanos >= SETTLING_NANOS) { unlistedIds.removeAll(listActiveObjects.get()); }
- return unlistedIds.isEmpty();
+    if (activeCount >= objectCount) {
+      return true;
+    }
+    if (nowNanos - nearlyCompleteSinceNanos >= SETTLING_NANOS) {
+      unlistedIds.removeAll(listActiveObjects.get());
+    }
+    return unlistedIds.isEmpty();
   }
 }

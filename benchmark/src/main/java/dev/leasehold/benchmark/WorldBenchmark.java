@@ -1,6 +1,5 @@
 package dev.leasehold.benchmark;
 
-import java.util.function.Supplier;
 import dev.leasehold.benchmark.access.TargetCluster;
 import dev.leasehold.benchmark.load.LatencySummary;
 import dev.leasehold.benchmark.load.LoadGenerator;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Runs a {@link Workload} and checks the outcome.
@@ -96,15 +96,19 @@ public final class WorldBenchmark {
         new PhaseSchedule(options, cluster, run, installer, injector, runner).runPhases();
         timeline.stopSampling();
         generator.drainCommands();
-        Supplier<LatencySummary> observeInterval = () -> sampler.measureTickLateness(TickWindow.TICK_INTERVAL);
-TickStatus tickStatus = TickStatus.waitUntilOnSchedule(tickingObjects.size(), observeInterval);
+        Supplier<LatencySummary> observeInterval =
+            () -> sampler.measureTickLateness(TickWindow.TICK_INTERVAL);
+        TickStatus tickStatus =
+            TickStatus.waitUntilOnSchedule(tickingObjects.size(), observeInterval);
         progress.accept("Ticks after the load: " + tickStatus);
         isOnSchedule = tickStatus == TickStatus.ON_SCHEDULE;
         if (tickStatus == TickStatus.CATCHING_UP) {
-  long maxBacklog = tickingObjects.size() * tickWindow.countElapsedIntervals();
-  progress.accept("Ticks after the catch-up: " + TickStatus.waitForCatchUp(tickingObjects.size(), maxBacklog, observeInterval));
-}
-verifyWorld(before, run, tickWindow);
+          long maxBacklog = tickingObjects.size() * tickWindow.countElapsedIntervals();
+          progress.accept(
+              "Ticks after the catch-up: "
+                  + TickStatus.waitForCatchUp(tickingObjects.size(), maxBacklog, observeInterval));
+        }
+        verifyWorld(before, run, tickWindow);
         idleChain = IdleChain.measureLatency(cluster, violations);
       } catch (IOException | RuntimeException e) {
         failure = e.toString();
@@ -157,8 +161,7 @@ verifyWorld(before, run, tickWindow);
     return new WorldSnapshot(tickingObjects, reader);
   }
 
-  private void verifyWorld(
-      WorldSnapshot before, Workload.Run run, TickWindow tickWindow)
+  private void verifyWorld(WorldSnapshot before, Workload.Run run, TickWindow tickWindow)
       throws IOException, InterruptedException {
     tickWindow.pauseTicks();
     Duration clockShift = tickWindow.measureClockShift();
@@ -172,8 +175,7 @@ verifyWorld(before, run, tickWindow);
     run.waitForTimers();
     WorldSnapshot after = readIdleWorld();
     var verifier = new SnapshotVerifier(before, after, violations);
-    verifier.verifyTicks( tickWindow.getMinTickCount(),
-        tickWindow.getMaxTickCount());
+    verifier.verifyTicks(tickWindow.getMinTickCount(), tickWindow.getMaxTickCount());
     verifier.verifyMigrations(workload.getMigratedType(), installer.getStateVersion() - 1);
     verifier.verifyAssets(workload.getItemCount(), run.getMovedItems(), reader);
     injector.verifyProbes(reader);

@@ -1,17 +1,20 @@
 package dev.leasehold.benchmark;
 
-import java.util.Set;
-import java.util.HashSet;
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PlacementProgressTest {
   private static final long SECOND = 1_000_000_000L;
 
-  private final Set<String> activeIds = IntStream.range(0, 10_000).mapToObj(index -> "orc/" + index).collect(Collectors.toCollection(HashSet::new));
+  private final Set<String> activeIds =
+      IntStream.range(0, 10_000)
+          .mapToObj(index -> "orc/" + index)
+          .collect(Collectors.toCollection(HashSet::new));
   private final PlacementProgress progress = new PlacementProgress(activeIds, () -> activeIds);
 
   @Test

@@ -121,10 +121,7 @@ public final class ClusterApi {
   private Set<String> listObjectIds(String path) {
     Set<String> ids = new HashSet<>();
     for (String cursor = ""; cursor != null; ) {
-      JsonNode page =
-          get(
-              path + "&limit=10000&after="
-                  + AdminClient.encode(cursor));
+      JsonNode page = get(path + "&limit=10000&after=" + AdminClient.encode(cursor));
       page.required("objects").forEach(object -> ids.add(object.required("id").textValue()));
       cursor = page.path("next").textValue();
     }

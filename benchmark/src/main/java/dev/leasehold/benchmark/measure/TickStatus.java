@@ -1,7 +1,7 @@
 package dev.leasehold.benchmark.measure;
 
-import java.util.concurrent.atomic.LongAdder;
 import dev.leasehold.benchmark.load.LatencySummary;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 
 /** What the ticks of one tick interval, in which every object has one, show about a cluster. */
@@ -36,7 +36,10 @@ public enum TickStatus {
       } else if (lateness.count() >= MIN_TICK_FRACTION * objectCount) {
         return ON_SCHEDULE;
       } else if (intervalCount >= MAX_CATCH_UP_INTERVAL_COUNT + MAX_STALL_INTERVAL_COUNT) {
-        return STALLED; } } }
+        return STALLED;
+      }
+    }
+  }
 
   /**
    * Continues the wait after {@link #CATCHING_UP} for as long as the backlog of ticks shrinks, and

@@ -33,7 +33,9 @@ class TickStatusTest {
 
   @Test
   void waitsForALongCatchUpWhileItsBacklogShrinks() {
-    assertThat(TickStatus.waitForCatchUp(OBJECT_COUNT, 200_000, () -> ++intervalCount < 100 ? LATE : ON_TIME))
+    assertThat(
+            TickStatus.waitForCatchUp(
+                OBJECT_COUNT, 200_000, () -> ++intervalCount < 100 ? LATE : ON_TIME))
         .isEqualTo(TickStatus.ON_SCHEDULE);
     assertThat(TickStatus.waitForCatchUp(OBJECT_COUNT, 200_000, () -> LATE))
         .isEqualTo(TickStatus.CATCHING_UP);

@@ -1,14 +1,14 @@
 package dev.leasehold.testkit.simulation;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
-import dev.leasehold.protocol.object.ObjectRequest;
-import dev.leasehold.protocol.shard.GatewayMessage.CallMode;
-import dev.leasehold.protocol.object.ObjectReply;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.protocol.object.ObjectReply;
+import dev.leasehold.protocol.object.ObjectRequest;
+import dev.leasehold.protocol.shard.GatewayMessage.CallMode;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -111,9 +111,13 @@ class TimeShareTest extends ScriptedClusterTestBase {
     IntStream.range(0, 100).forEach(index -> callMethod("leaf/" + index, "touch", "{}"));
     getExecutorThread().setTurnCostNanos(2 * Scheduler.MILLISECOND);
     List<CompletableFuture<ObjectReply>> replies =
-        IntStream.range(0, 100).mapToObj(index -> submitCall("leaf/" + index, "touch", "{}")).toList();
+        IntStream.range(0, 100)
+            .mapToObj(index -> submitCall("leaf/" + index, "touch", "{}"))
+            .toList();
 
-    ObjectReply inspection = cluster.waitFor(cluster.submitRequest("leaf/99", CallMode.READ, new ObjectRequest.Inspect()));
+    ObjectReply inspection =
+        cluster.waitFor(
+            cluster.submitRequest("leaf/99", CallMode.READ, new ObjectRequest.Inspect()));
 
     assertThat(inspection).isInstanceOf(ObjectReply.Success.class);
     assertThat(replies.get(99)).isDone();
@@ -125,7 +129,13 @@ class TimeShareTest extends ScriptedClusterTestBase {
     callMethod("leaf/hot", "ping", "{}");
     SimulatedThread thread = getExecutorThread();
     thread.setTurnCostNanos(Scheduler.MILLISECOND / 2);
-    thread.setClockListener(() -> { if (!cluster.getScriptLog().isEmpty()) { cluster.getScriptLog().clear(); thread.stallTask(200 * Scheduler.MILLISECOND); } });
+    thread.setClockListener(
+        () -> {
+          if (!cluster.getScriptLog().isEmpty()) {
+            cluster.getScriptLog().clear();
+            thread.stallTask(200 * Scheduler.MILLISECOND);
+          }
+        });
     IntStream.range(0, 20).forEach(_ -> submitCall("leaf/slow", "writeLog", "{}"));
     long startMicros = cluster.getTimeMicros();
 
@@ -139,7 +149,8 @@ class TimeShareTest extends ScriptedClusterTestBase {
 
   /** Sends calls of {@code touch} at a multiple of the capacity, and counts their rejections. */
   private int[] startOverload() {
-    IntStream.range(0, OVERLOADED_LEAF_COUNT).forEach(index -> callMethod("leaf/" + index, "touch", "{}"));
+    IntStream.range(0, OVERLOADED_LEAF_COUNT)
+        .forEach(index -> callMethod("leaf/" + index, "touch", "{}"));
     getExecutorThread().setTurnCostNanos(20 * Scheduler.MILLISECOND);
     int[] rejectionCount = {0};
     cluster.scheduler.scheduleWhile(
@@ -147,7 +158,8 @@ class TimeShareTest extends ScriptedClusterTestBase {
         () -> {
           for (int index = 0; index < OVERLOADED_LEAF_COUNT; index++) {
             submitCall("leaf/" + index, "touch", "{}")
-                .thenAccept(reply -> rejectionCount[0] += reply instanceof ObjectReply.Failure ? 1 : 0);
+                .thenAccept(
+                    reply -> rejectionCount[0] += reply instanceof ObjectReply.Failure ? 1 : 0);
           }
           return true;
         });

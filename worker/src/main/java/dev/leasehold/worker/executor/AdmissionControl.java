@@ -1,12 +1,12 @@
 package dev.leasehold.worker.executor;
 
-import java.util.HashSet;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ObjectRequest;
 import dev.leasehold.protocol.shard.ChainRoot;
 import dev.leasehold.protocol.shard.WorkerMessage;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A burst may queue for up to {@link ExecutorLimits#maxQueueDelayMillis}. Once an object's
  * {@link OverloadDetector} reports overload, the limit drops to a twelfth until rejections stop. If
  * a call waits that long for an object that has not run meanwhile, the whole executor is the
- * bottleneck, and the lower limit applies to all its objects. A function that uses less than half of an equal share of the time does not cause the overload, and its calls run however late.
+ * bottleneck, and the lower limit applies to all its objects. A function that uses less than half
+ * of an equal share of the time does not cause the overload, and its calls run however late.
  */
 final class AdmissionControl {
   /** Leaves half of a leader's delivery window to messages. */
@@ -37,10 +38,10 @@ final class AdmissionControl {
   private final Map<ChainRoot, RootThrottle> throttledRoots = new HashMap<>();
 
   /** The functions whose calls were late during the current overload. */
-private final Set<MethodBinding> lateFunctions = new HashSet<>();
+  private final Set<MethodBinding> lateFunctions = new HashSet<>();
 
-private long lastOverloadNanos;
-private long queuedClientBytes;
+  private long lastOverloadNanos;
+  private long queuedClientBytes;
   private int queuedInputCount;
 
   /** Stops a method or type until {@code endNanos}. */
@@ -134,7 +135,8 @@ private long queuedClientBytes;
     long nowNanos = clock.getNanoTime();
     long delayNanos =
         Math.min(nowNanos - call.arrivalNanos(), nowNanos - activation.getRunnableSinceNanos());
-    if (delayNanos <= overloadDelayNanos || !(call.request() instanceof ObjectRequest.Invoke invoke)) {
+    if (delayNanos <= overloadDelayNanos
+        || !(call.request() instanceof ObjectRequest.Invoke invoke)) {
       return false;
     }
     OverloadDetector overload = activation.getOrCreateOverloadDetector(maxDelayNanos, nowNanos);
@@ -143,21 +145,33 @@ private long queuedClientBytes;
     if (executorDelayNanos > overloadDelayNanos) {
       executorOverload.recordDelay(executorDelayNanos, nowNanos);
     }
-    boolean isRejected = (overload.isOverloaded(nowNanos) || executorOverload.isOverloaded(nowNanos)) && hasUsedTimeShare(activation, invoke.method());
- if (isRejected) { rejectCall(activation, call); } return isRejected; }
+    boolean isRejected =
+        (overload.isOverloaded(nowNanos) || executorOverload.isOverloaded(nowNanos))
+            && hasUsedTimeShare(activation, invoke.method());
+    if (isRejected) {
+      rejectCall(activation, call);
+    }
+    return isRejected;
+  }
 
- private boolean hasUsedTimeShare(Activation activation, String functionName) {
-   TypeBinding type = activation.getType();
-   MethodBinding function = type == null ? null : type.findMethodOrQuery(functionName);
-   if (function == null) { return true; }
-   if (clock.getNanoTime() - lastOverloadNanos > maxDelayNanos) { lateFunctions.clear(); }
-   lastOverloadNanos = clock.getNanoTime();
-   lateFunctions.add(function);
-   long totalNanos = 0;
-   for (MethodBinding late : lateFunctions) { totalNanos += late.cost.getRecentNanos(clock.getUptimeMillis()); }
-   long usedNanos = function.cost.getRecentNanos(clock.getUptimeMillis());
-   return function.cost.getTurnCount() > 0 && 2L * lateFunctions.size() * usedNanos >= totalNanos;
- }
+  private boolean hasUsedTimeShare(Activation activation, String functionName) {
+    TypeBinding type = activation.getType();
+    MethodBinding function = type == null ? null : type.findMethodOrQuery(functionName);
+    if (function == null) {
+      return true;
+    }
+    if (clock.getNanoTime() - lastOverloadNanos > maxDelayNanos) {
+      lateFunctions.clear();
+    }
+    lastOverloadNanos = clock.getNanoTime();
+    lateFunctions.add(function);
+    long totalNanos = 0;
+    for (MethodBinding late : lateFunctions) {
+      totalNanos += late.cost.getRecentNanos(clock.getUptimeMillis());
+    }
+    long usedNanos = function.cost.getRecentNanos(clock.getUptimeMillis());
+    return function.cost.getTurnCount() > 0 && 2L * lateFunctions.size() * usedNanos >= totalNanos;
+  }
 
   /**
    * Rejects those of {@code deliveryIds} that wait in the mailbox or are suspended unlogged

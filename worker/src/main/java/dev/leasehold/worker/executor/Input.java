@@ -12,14 +12,17 @@ sealed interface Input {
 
   /**
    * Returns whether this message descends from a client's command, as far as it shows: a response
-   * names no root. An exchange step always counts, because it holds reservations. So does an operator's request, which may be the remedy for an overload.
+   * names no root. An exchange step always counts, because it holds reservations. So does an
+   * operator's request, which may be the remedy for an overload.
    */
   default boolean isClientMessage() {
     return switch (this) {
       case FromObject(_, _, ChainRoot root, ObjectMessage message, _) ->
           ChainRoot.isCommand(root) || message instanceof ObjectMessage.ExchangeMessage;
       case FromQuery _ -> true;
-      case FromClient call -> !(call.request() instanceof ObjectRequest.Invoke || call.request() instanceof ObjectRequest.InvokeForGateway);
+      case FromClient call ->
+          !(call.request() instanceof ObjectRequest.Invoke
+              || call.request() instanceof ObjectRequest.InvokeForGateway);
     };
   }
 

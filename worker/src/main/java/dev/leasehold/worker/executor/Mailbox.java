@@ -197,8 +197,9 @@ final class Mailbox {
 
   private void countInput(Input input, int difference) {
     if (input instanceof Input.FromClient) {
-      commandCount += difference; }
- if (input.isClientMessage()) {
+      commandCount += difference;
+    }
+    if (input.isClientMessage()) {
       clientMessageCount += difference;
     }
   }

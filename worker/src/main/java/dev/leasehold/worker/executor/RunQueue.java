@@ -1,9 +1,9 @@
 package dev.leasehold.worker.executor;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A FIFO queue of activations that prefetches their memory in groups. An object runs about once a
@@ -31,13 +31,13 @@ final class RunQueue implements Work {
   private final Kind kind;
   private final ToLongFunction<Activation> visitor;
   private int prefetchedCount;
- private long longestVisitNanos;
- private int visitsUntilNextRound;
- private @Nullable Activation visited;
- private boolean isVisitedQueued;
+  private long longestVisitNanos;
+  private int visitsUntilNextRound;
+  private @Nullable Activation visited;
+  private boolean isVisitedQueued;
 
- /** The time of the consecutive visits to the first activation. */
- private long usedNanos;
+  /** The time of the consecutive visits to the first activation. */
+  private long usedNanos;
 
   @SuppressWarnings("UnusedVariable") // Keeps the JIT from removing the reads.
   private long sink;
@@ -55,9 +55,15 @@ final class RunQueue implements Work {
 
   /** Returns false if {@code activation} is queued already. */
   boolean addActivation(Activation activation) {
-    if (!activation.enterQueue(kind)) { return false; }
- if (activation.equals(visited)) { isVisitedQueued = true; } else { activations.addLast(activation); }
- return true;
+    if (!activation.enterQueue(kind)) {
+      return false;
+    }
+    if (activation.equals(visited)) {
+      isVisitedQueued = true;
+    } else {
+      activations.addLast(activation);
+    }
+    return true;
   }
 
   Activation getFirst() {
@@ -73,27 +79,30 @@ final class RunQueue implements Work {
     Activation activation = activations.removeFirst();
     activation.leaveQueue(kind);
     visited = activation;
- isVisitedQueued = false;
- long costNanos = visitor.applyAsLong(activation);
- visited = null;
- endVisit(activation, costNanos);
- return costNanos; }
+    isVisitedQueued = false;
+    long costNanos = visitor.applyAsLong(activation);
+    visited = null;
+    endVisit(activation, costNanos);
+    return costNanos;
+  }
 
- private void endVisit(Activation activation, long costNanos) {
-   usedNanos += costNanos;
-   // TickQueues relies on the first activation having waited longest.
-   if (isVisitedQueued && kind != Kind.TICKS && usedNanos + costNanos <= longestVisitNanos) {
-     activations.addFirst(activation);
-     prefetchedCount++;
-     return;
-   }
-   usedNanos = 0;
-   if (isVisitedQueued) { activations.addLast(activation); }
-   if (costNanos >= longestVisitNanos || --visitsUntilNextRound < 0) {
-     longestVisitNanos = costNanos;
-     visitsUntilNextRound = activations.size();
-   }
- }
+  private void endVisit(Activation activation, long costNanos) {
+    usedNanos += costNanos;
+    // TickQueues relies on the first activation having waited longest.
+    if (isVisitedQueued && kind != Kind.TICKS && usedNanos + costNanos <= longestVisitNanos) {
+      activations.addFirst(activation);
+      prefetchedCount++;
+      return;
+    }
+    usedNanos = 0;
+    if (isVisitedQueued) {
+      activations.addLast(activation);
+    }
+    if (costNanos >= longestVisitNanos || --visitsUntilNextRound < 0) {
+      longestVisitNanos = costNanos;
+      visitsUntilNextRound = activations.size();
+    }
+  }
 
   private void prefetchGroup() {
     prefetchedCount = Math.min(GROUP_SIZE, activations.size());
