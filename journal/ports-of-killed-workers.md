@@ -1,7 +1,7 @@
 # Tokens and the ports of killed workers
 
 A model reading the journal listed an open finding: another program that binds the port of a worker that `bench`, `demo` or
-`chaos` has killed gets the admin token.
+`chaos` has killed gets the admin token. Another model reproduced it with `bench` of 0.3.0: it killed a worker, listened on its port and got an admin token.
 
 ## Cause
 
