@@ -13,7 +13,7 @@ and the others needed 44 to 74 s for both parts of the check. An expensive call 
 | An overloaded executor rejected every late call, so a rare, cheap method was refused as often as the one that caused the overload | `AdmissionControl` exempts a function with less than half of an equal share of the time |
 | An inspection waited for a round of other objects' calls | An operator's request schedules its object like a message. The order in the mailbox is unchanged |
 
-The last two alone did not help: 3 of 12 runs failed, each on a trader.
+The last two alone did not help: 3 of 12 runs failed, each on a trader. With all three, the same 12 runs passed, and the check took 8 to 21 s.
 
 **Rejected.** Deferring an object after a long visit, by rounds, would turn one collection pause into many seconds on an executor with
 thousands of objects. Letting inspections overtake an object's own calls would reorder what clients have pipelined.
