@@ -18,6 +18,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 class SimulationTest {
   private static final SimulatedWorld WORLD = Simulation.createWorld();
 
+  /** By seed, so that no seed runs twice for it. */
+  private static final Map<Long, Boolean> HAS_CONTENDED_CRAFT = new HashMap<>();
+
   @AfterAll
   static void closeWorld() {
     WORLD.close();
@@ -33,9 +36,9 @@ class SimulationTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void keepsEveryPromise(long seed) {
-    assertThat(Simulation.runSeed(seed, WORLD).failure())
-        .as("leasehold simulate --seed %d", seed)
-        .isNull();
+    var result = Simulation.runSeed(seed, WORLD);
+    HAS_CONTENDED_CRAFT.put(seed, hasCraftBeforeLastFault(result.history()));
+    assertThat(result.failure()).as("leasehold simulate --seed %d", seed).isNull();
   }
 
   @Test
@@ -64,11 +67,21 @@ class SimulationTest {
 
   @Test
   void reachesCraftUnderContentionAndFaults() {
-    assertThat(listSeeds().anyMatch(SimulationTest::hasCraftBeforeLastFault)).isTrue();
+    long seedCount =
+        listSeeds()
+            .filter(
+                seed ->
+                    HAS_CONTENDED_CRAFT.computeIfAbsent(
+                        seed,
+                        _ ->
+                            hasCraftBeforeLastFault(
+                                Simulation.runSeed(seed, WORLD, false).history())))
+            .count();
+
+    assertThat(seedCount).isGreaterThan(listSeeds().count() * 3 / 4);
   }
 
-  private static boolean hasCraftBeforeLastFault(long seed) {
-    List<HistoryEvent> events = Simulation.runSeed(seed, WORLD, false).history();
+  private static boolean hasCraftBeforeLastFault(List<HistoryEvent> events) {
     History history = new History(events);
     return events.reversed().stream()
         .dropWhile(event -> !(event instanceof HistoryEvent.Fault))

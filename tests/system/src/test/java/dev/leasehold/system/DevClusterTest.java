@@ -43,19 +43,22 @@ class DevClusterTest {
               CommandResult.execute("cluster", "down", "--data-dir", getDataDirectory())
                   .requireFailure())
           .contains("is in use");
+
+      writeScript("ctx.state.count += 50");
+      dev.waitForOutput("Release 3 is active");
     }
 
     writeScript("ctx.state.count += 100");
     try (DevProcess dev = startDev()) {
-      // The counter is inactive now. An active one could migrate, which would rule out release 5.
-      dev.waitForOutput("Release 3 is active");
+      // The counter is inactive now. An active one could migrate, which would rule out release 6.
+      dev.waitForOutput("Release 4 is active");
       Path script = directory.resolve("my world/scripts/counter.js");
       String source = Files.readString(script);
       Files.writeString(
           script, source.replace("init:", "stateVersion: 2, migrations: { 2() {} }, init:"));
-      dev.waitForOutput("Release 4 is active");
-      Files.writeString(script, source);
       dev.waitForOutput("Release 5 is active");
+      Files.writeString(script, source);
+      dev.waitForOutput("Release 6 is active");
       assertThat(callAdd()).isEqualTo(121);
       verifyRefusalToRemoveMethodOfTimer(dev);
     }
@@ -63,7 +66,7 @@ class DevClusterTest {
 
   private void verifyRefusalToRemoveMethodOfTimer(DevProcess dev) throws Exception {
     writeScript("(ctx.setTimer('alarm', 3_600_000, 'add'), 0)");
-    dev.waitForOutput("Release 6 is active");
+    dev.waitForOutput("Release 7 is active");
     callAdd();
     Path script = directory.resolve("my world/scripts/counter.js");
     String source = Files.readString(script);
@@ -76,7 +79,7 @@ class DevClusterTest {
             "deploy", directory.resolve("my world"), "--force", "--data-dir", getDataDirectory())
         .requireSuccess();
     Files.writeString(script, source);
-    dev.waitForOutput("Release 8 is active");
+    dev.waitForOutput("Release 9 is active");
   }
 
   /** Writes the file as some Windows editors do, with a byte order mark and CRLF. */
