@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * second, so each pointer on the way to its state is a cache miss. See journal/cache-misses.md.
  *
  * <p>A turn cannot be interrupted, so a visit may outlast many others. An activation with further
- * inputs therefore stays first until it has run as long as the longest visit of the last round.
+ * inputs therefore stays first until it has run as long as the mean visit of the last round. That
+ * prolongs a round by at most the time of the last round's visits.
  */
 final class RunQueue implements Work {
   /** An activation is in at most one queue of each kind. */
@@ -31,8 +32,13 @@ final class RunQueue implements Work {
   private final Kind kind;
   private final ToLongFunction<Activation> visitor;
   private int prefetchedCount;
-  private long longestVisitNanos;
-  private int visitsUntilNextRound;
+  private long quantumNanos;
+
+  /** The sum of each activation's final visit in the current round. */
+  private long roundNanos;
+
+  private int roundVisitCount;
+  private int roundSize;
   private @Nullable Activation visited;
   private boolean isVisitedQueued;
 
@@ -89,7 +95,7 @@ final class RunQueue implements Work {
   private void endVisit(Activation activation, long costNanos) {
     usedNanos += costNanos;
     // TickQueues relies on the first activation having waited longest.
-    if (isVisitedQueued && kind != Kind.TICKS && usedNanos + costNanos <= longestVisitNanos) {
+    if (isVisitedQueued && kind != Kind.TICKS && usedNanos + costNanos <= quantumNanos) {
       activations.addFirst(activation);
       prefetchedCount++;
       return;
@@ -98,9 +104,12 @@ final class RunQueue implements Work {
     if (isVisitedQueued) {
       activations.addLast(activation);
     }
-    if (costNanos >= longestVisitNanos || --visitsUntilNextRound < 0) {
-      longestVisitNanos = costNanos;
-      visitsUntilNextRound = activations.size();
+    roundNanos += costNanos;
+    if (++roundVisitCount >= roundSize) {
+      roundSize = activations.size();
+      quantumNanos = roundNanos / Math.max(roundVisitCount, roundSize);
+      roundNanos = 0;
+      roundVisitCount = 0;
     }
   }
 
