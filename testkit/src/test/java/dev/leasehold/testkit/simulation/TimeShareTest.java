@@ -1,5 +1,6 @@
 package dev.leasehold.testkit.simulation;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.protocol.object.ObjectReply;
@@ -36,6 +37,12 @@ class TimeShareTest extends ScriptedClusterTestBase {
         methods: {
           touch() {},
           ping() {},
+          delegate: (ctx) => ctx.call(`${ctx.id}-peer`, "writeNestedLog"),
+          writeNestedLog() { console.log("slow"); },
+          flood(ctx) {
+            for (let index = 0; index < 6_000; index++) ctx.send(`leaf/${index % 30}`, "touch");
+          },
+          sendSlowMessage(ctx) { ctx.send(["leaf/slow", "box/slow"], "writeLog"); },
           writeLog() { console.log("slow"); },
           async relay(ctx, { index }) {
             if (index < 4) await ctx.call(`leaf/relay-${index}`, "relay", { index: index + 1 });
@@ -127,15 +134,7 @@ class TimeShareTest extends ScriptedClusterTestBase {
   @Test
   void objectWithShortTurnsGetsAsMuchTimeAsOneWithLongTurns() {
     callMethod("leaf/hot", "ping", "{}");
-    SimulatedThread thread = getExecutorThread();
-    thread.setTurnCostNanos(Scheduler.MILLISECOND / 2);
-    thread.setClockListener(
-        () -> {
-          if (!cluster.getScriptLog().isEmpty()) {
-            cluster.getScriptLog().clear();
-            thread.stallTask(200 * Scheduler.MILLISECOND);
-          }
-        });
+    setTurnCosts(Scheduler.MILLISECOND / 2, 200 * Scheduler.MILLISECOND);
     IntStream.range(0, 20).forEach(_ -> submitCall("leaf/slow", "writeLog", "{}"));
     long startMicros = cluster.getTimeMicros();
 
@@ -145,6 +144,55 @@ class TimeShareTest extends ScriptedClusterTestBase {
         .forEach(reply -> assertThat(awaitOutcome(reply)).isEqualTo("null"));
 
     assertThat(cluster.getTimeMicros() - startMicros).isBetween(400_000L, 2_000_000L);
+  }
+
+  @Test
+  void oneLongTurnDoesNotProlongTheVisitOfEveryBusyObject() {
+    IntStream.range(0, 30).forEach(index -> callMethod("leaf/" + index, "touch", "{}"));
+    List.of("slow", "idle").forEach(name -> callMethod("leaf/" + name, "touch", "{}"));
+    setTurnCosts(2 * Scheduler.MILLISECOND, 200 * Scheduler.MILLISECOND);
+    callMethod("leaf/source", "flood", "{}");
+    callMethod("leaf/source", "sendSlowMessage", "{}");
+
+    for (int count = 0; count < 10; count++) {
+      long startMicros = cluster.getTimeMicros();
+      cluster.waitFor(cluster.submitRequest("leaf/idle", CallMode.READ, new ObjectRequest.Inspect()));
+      assertThat(cluster.getTimeMicros() - startMicros).isLessThan(1_500_000);
+    }
+  }
+
+  @Test
+  void overloadByNestedCallsRejectsTheMethodThatMakesThem() {
+    IntStream.range(0, OVERLOADED_LEAF_COUNT).forEach(index -> callMethod("leaf/" + index, "delegate", "{}"));
+    setTurnCosts(Scheduler.MILLISECOND / 100, 40 * Scheduler.MILLISECOND);
+    List<CompletableFuture<ObjectReply>> nestedReplies = new ArrayList<>();
+    List<CompletableFuture<ObjectReply>> directReplies = new ArrayList<>();
+
+    // The nested calls need twice the capacity, and the direct ones 8% of it.
+    for (int index = 0; index < 1_000; index++) {
+      String objectId = "leaf/" + index % OVERLOADED_LEAF_COUNT;
+      nestedReplies.add(submitCall(objectId, "delegate", "{}"));
+      if (index % 25 == 0) {
+        directReplies.add(submitCall(objectId, "writeLog", "{}"));
+      }
+      cluster.runFor(Duration.ofMillis(20));
+    }
+
+    assertThat(directReplies).map(cluster::waitFor).hasOnlyElementsOfType(ObjectReply.Success.class);
+    assertThat(nestedReplies).map(cluster::waitFor).hasAtLeastOneElementOfType(ObjectReply.Failure.class);
+  }
+
+  /** A turn that writes to the script log takes {@code slowTurnNanos} longer. */
+  private void setTurnCosts(long turnNanos, long slowTurnNanos) {
+    SimulatedThread thread = getExecutorThread();
+    thread.setTurnCostNanos(turnNanos);
+    thread.setClockListener(
+        () -> {
+          if (!cluster.getScriptLog().isEmpty()) {
+            cluster.getScriptLog().clear();
+            thread.stallTask(slowTurnNanos);
+          }
+        });
   }
 
   /** Sends calls of {@code touch} at a multiple of the capacity, and counts their rejections. */

@@ -37,8 +37,15 @@ final class AdmissionControl {
 
   private final Map<ChainRoot, RootThrottle> throttledRoots = new HashMap<>();
 
-  /** The functions whose calls were late during the current overload. */
-  private final Set<MethodBinding> lateFunctions = new HashSet<>();
+  /** The functions whose calls were late during the current overload, by their type root. */
+  private final Map<ChainRoot, LateFunction> lateFunctions = new HashMap<>();
+
+  /** {@code descendantCost} has the turns of other objects in the chains of {@code function}. */
+  private record LateFunction(MethodBinding function, CostCounter descendantCost) {
+    long getRecentNanos(long uptimeMillis) {
+      return function.cost.getRecentNanos(uptimeMillis) + descendantCost.getRecentNanos(uptimeMillis);
+    }
+  }
 
   private long lastOverloadNanos;
   private long queuedClientBytes;
@@ -145,13 +152,28 @@ final class AdmissionControl {
     if (executorDelayNanos > overloadDelayNanos) {
       executorOverload.recordDelay(executorDelayNanos, nowNanos);
     }
-    boolean isRejected =
-        (overload.isOverloaded(nowNanos) || executorOverload.isOverloaded(nowNanos))
-            && hasUsedTimeShare(activation, invoke.method());
+    // The first operand starts to measure the function's chains before the overload begins.
+    boolean isRejected = hasUsedTimeShare(activation, invoke.method()) &&
+        (overload.isOverloaded(nowNanos) || executorOverload.isOverloaded(nowNanos));
     if (isRejected) {
       rejectCall(activation, call);
     }
     return isRejected;
+  }
+
+  /** Counts a turn against the call of another object from which it descends. */
+  void chargeRoot(ChainRoot root, long turnNanos) {
+    clearExpiredFunctions();
+    LateFunction late = lateFunctions.isEmpty() ? null : lateFunctions.get(root.toTypeRoot());
+    if (late != null) {
+      late.descendantCost().addTurn(clock.getUptimeMillis(), turnNanos);
+    }
+  }
+
+  private void clearExpiredFunctions() {
+    if (!lateFunctions.isEmpty() && clock.getNanoTime() - lastOverloadNanos > maxDelayNanos) {
+      lateFunctions.clear();
+    }
   }
 
   private boolean hasUsedTimeShare(Activation activation, String functionName) {
@@ -160,16 +182,16 @@ final class AdmissionControl {
     if (function == null) {
       return true;
     }
-    if (clock.getNanoTime() - lastOverloadNanos > maxDelayNanos) {
-      lateFunctions.clear();
-    }
+    clearExpiredFunctions();
     lastOverloadNanos = clock.getNanoTime();
-    lateFunctions.add(function);
+    LateFunction called = lateFunctions.compute(
+        new ChainRoot(activation.objectId, ChainRoot.hashMethod(functionName)).toTypeRoot(),
+        (_, previous) -> new LateFunction(function, previous == null ? new CostCounter() : previous.descendantCost()));
     long totalNanos = 0;
-    for (MethodBinding late : lateFunctions) {
-      totalNanos += late.cost.getRecentNanos(clock.getUptimeMillis());
+    for (LateFunction late : lateFunctions.values()) {
+      totalNanos += late.getRecentNanos(clock.getUptimeMillis());
     }
-    long usedNanos = function.cost.getRecentNanos(clock.getUptimeMillis());
+    long usedNanos = called.getRecentNanos(clock.getUptimeMillis());
     return function.cost.getTurnCount() > 0 && 2L * lateFunctions.size() * usedNanos >= totalNanos;
   }
 

@@ -83,10 +83,10 @@ public final class ObjectExecutor implements AutoCloseable {
     this.context = context;
     loop = context.getLoop();
     clock = new TurnClock(loop, context.leaseRenewer().getClock());
-    turn = new Turn(clock, history, context.metrics());
+    admission = new AdmissionControl(context, clock);
+    turn = new Turn(clock, history, context.metrics(), admission);
     scheduler = new Scheduler(loop, clock);
     releases = new ReleaseCache(context, clock, scheduler);
-    admission = new AdmissionControl(context, clock);
     memory = new MemoryBudget(context.memory(), clock);
     queueLimits = new QueueLimits(clock, releases);
     crashLoops = new CrashLoopDetector(context, clock, turn, scheduler, releases);

@@ -29,6 +29,7 @@ final class Turn {
   final TurnGroup group = new TurnGroup();
   private final TurnClock clock;
   private final WorkerMetrics metrics;
+  private final AdmissionControl admission;
 
   /** Neither script steps nor the exchange agent are reentrant, so what they cause waits here. */
   private final ArrayDeque<Runnable> deferredActions = new ArrayDeque<>();
@@ -41,10 +42,11 @@ final class Turn {
   private int deferredStepCount;
   private double hotLoad;
 
-  Turn(TurnClock clock, TurnHistory history, WorkerMetrics metrics) {
+  Turn(TurnClock clock, TurnHistory history, WorkerMetrics metrics, AdmissionControl admission) {
     this.clock = clock;
     this.history = history;
     this.metrics = metrics;
+    this.admission = admission;
   }
 
   /** Begins the first turn of a group. */
@@ -211,6 +213,9 @@ final class Turn {
     metrics.turns.increment();
     long startNanos = clock.getNanoTime();
     chargeElapsedTime(current);
+    if (root != null && ChainRoot.isCommand(root) && !root.objectId().isEmpty()) {
+      admission.chargeRoot(root, clock.getNanoTime() - startNanos);
+    }
     if (history.isRecordingTurn()) {
       current.registration.traceTurn(current.objectId, startNanos, group.hasRecord());
     }
