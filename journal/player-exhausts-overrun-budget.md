@@ -21,6 +21,6 @@ the last hour leaves a reserve in it. An allowance for every caller was rejected
 object stop it there for a minute. Nothing tells that apart from a bad release or a defective object before the function has run.
 
 **Cost.** Calls, sends, suspended handlers, timers and exchanges of a player's chain store the subject. After one overrun of `onGiven` or `onReceived`,
-that player's further legs on the object leave dead letters for a minute; it took two before. An export omits a timer's player.
+that player's further legs on the object leave dead letters for a minute, or [are refused](hook-limit-disables-settlement-hook.md); it took two before. An export omits a timer's player.
 
 **Tests.** `OverrunTest` and `OverrunBudgetTest`.

@@ -11,4 +11,4 @@ as four overruns. Spreading the runs over turns would need a lock, because each 
 
 **Cost.** An exchange whose hooks need over 4 s on one object is refused. From its second hook on, a request reads the thread's CPU time.
 
-**Test.** `SlowHooksTest`.
+**Test.** `SlowHooksTest`. Without the limit it fails by its assertion, because the exchange succeeds.

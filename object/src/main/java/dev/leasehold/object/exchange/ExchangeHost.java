@@ -1,5 +1,6 @@
 package dev.leasehold.object.exchange;
 
+import java.util.function.Function;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.asset.Legs;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
@@ -83,9 +84,12 @@ public interface ExchangeHost {
 
   /**
    * Begins to limit the total CPU time of the hooks that check one request. The result gives a
-   * failure if the limit has been passed, and otherwise null.
+   * failure if the limit has been passed, which is an overrun of the hook passed to it, and otherwise null.
    */
-  Supplier<@Nullable Failure> startHookLimit();
+  Function<Hook, @Nullable Failure> startHookLimit();
+
+  /** Returns why earlier overruns keep {@code hook} from running for {@code player}, or null. */
+  @Nullable Failure checkHookBudget(Hook hook, @Nullable String player);
 
   /**
    * Creates this object from the {@code initRequest} of {@link ExchangeAgent#startCreate}. Returns

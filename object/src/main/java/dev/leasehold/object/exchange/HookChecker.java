@@ -1,5 +1,6 @@
 package dev.leasehold.object.exchange;
 
+import java.util.function.Function;
 import dev.leasehold.object.exchange.ReservationChecker.Available;
 import dev.leasehold.object.exchange.ReservationChecker.Blocked;
 import dev.leasehold.object.exchange.ReservationChecker.Impossible;
@@ -31,7 +32,7 @@ final class HookChecker {
   private boolean hasRunHook;
 
   /** Null before the second run of a hook, since most requests have only one. */
-  private @Nullable Supplier<@Nullable Failure> cpuLimit;
+  private @Nullable Function<Hook, @Nullable Failure> cpuLimit;
 
   /** The runs of {@code onGiven} and {@code onReceived} that the next question must see. */
   private final List<ExchangeChange.AddHook> unpreviewedHooks = new ArrayList<>();
@@ -75,9 +76,25 @@ final class HookChecker {
       return new Impossible(failure);
     }
     ExchangeId exclusiveId = state.getExclusiveId();
+    if (exclusiveId == null && !dependsOnOthers) {
+      exclusiveId = findOlderWaiter(state);
+    }
     return exclusiveId != null && !state.isExclusive(request) && changesLedger(request)
         ? new Blocked(exclusiveId)
         : new Available(dependsOnOthers);
+  }
+
+  /** Overlapping shared reservations would otherwise starve a request that needs an exclusive one. */
+  private @Nullable ExchangeId findOlderWaiter(ExchangeState state) {
+    for (ExchangeChange.AddWaiter waiter : state.getBlockedWaiters()) {
+      ExchangeMessage.Reserve other = waiter.request();
+      if (waiter.isQueued() && other.id().isOlderThan(request.id()) && changesLedger(other)
+ // Only its hooks keep it waiting.
+ && new ReservationChecker(objectId, ledger, state, host, other).checkRequest() instanceof Available) {
+        return other.id();
+      }
+    }
+    return null;
   }
 
   private static boolean changesLedger(ExchangeMessage.Reserve reservation) {
@@ -87,13 +104,11 @@ final class HookChecker {
   /** Asks {@code hook} about each of its legs, and applies the leg provisionally. */
   private @Nullable Failure checkLegs(Hook hook) {
     boolean isGiving = hook == Hook.CAN_GIVE;
-    boolean hasHook = host.hasHook(hook);
     Hook settlementHook = isGiving ? Hook.ON_GIVEN : Hook.ON_RECEIVED;
     boolean hasSettlementHook = host.hasHook(settlementHook);
     for (Move move : request.legs().moves()) {
       if (objectId.equals(isGiving ? move.from() : move.to())) {
-        Failure failure =
-            hasHook ? checkLeg(hook, ExchangeJson.formatLeg(request.id(), move)) : null;
+        Failure failure = checkLeg(hook, settlementHook, () -> ExchangeJson.formatLeg(request.id(), move));
         if (failure != null) {
           return failure;
         }
@@ -115,8 +130,7 @@ final class HookChecker {
     }
     for (Transfer transfer : request.legs().transfers()) {
       if (objectId.equals(isGiving ? transfer.from() : transfer.to())) {
-        Failure failure =
-            hasHook ? checkLeg(hook, ExchangeJson.formatLeg(request.id(), transfer)) : null;
+        Failure failure = checkLeg(hook, settlementHook, () -> ExchangeJson.formatLeg(request.id(), transfer));
         if (failure != null) {
           return failure;
         }
@@ -139,28 +153,37 @@ final class HookChecker {
     return null;
   }
 
-  private @Nullable Failure checkLeg(Hook hook, String legJson) {
+  private @Nullable Failure checkLeg(Hook hook, Hook settlementHook, Supplier<String> formatLeg) {
+    // Later checks would read a state that lacks this leg.
+    Failure budgetFailure = host.checkHookBudget(settlementHook, request.player());
+    if (budgetFailure != null) {
+      return Refusals.rejectedByHook(objectId, settlementHook, formatLeg.get(), budgetFailure);
+    }
+    if (!host.hasHook(hook)) {
+      return null;
+    }
+    String legJson = formatLeg.get();
     Failure failure = host.canRunScript() ? runHooks(hook, legJson) : QUARANTINED;
     return failure == null ? null : Refusals.rejectedByHook(objectId, hook, legJson, failure);
   }
 
   private @Nullable Failure runHooks(Hook hook, String legJson) {
     for (ExchangeChange.AddHook earlier : unpreviewedHooks) {
-      Failure failure = admitHookRun();
+      Failure failure = admitHookRun(hook);
       if (failure != null) {
         return failure;
       }
       host.previewHook(earlier.hook(), earlier.legJson(), earlier.player());
     }
     unpreviewedHooks.clear();
-    Failure failure = admitHookRun();
+    Failure failure = admitHookRun(hook);
     return failure != null ? failure : host.runHook(hook, legJson, request.player());
   }
 
   /** Returns why no further hook may run, or null. All runs occupy the executor without a break. */
-  private @Nullable Failure admitHookRun() {
+  private @Nullable Failure admitHookRun(Hook checkingHook) {
     if (cpuLimit != null) {
-      return cpuLimit.get();
+      return cpuLimit.apply(checkingHook);
     }
     cpuLimit = hasRunHook ? host.startHookLimit() : null;
     hasRunHook = true;

@@ -1,5 +1,6 @@
 package dev.leasehold.object.exchange;
 
+import java.util.function.Function;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.object.FieldValues;
@@ -193,8 +194,13 @@ final class TestWorld {
     }
 
     @Override
-    public Supplier<Failure> startHookLimit() {
-      return () -> null;
+    public Function<Hook, Failure> startHookLimit() {
+      return _ -> null;
+    }
+
+    @Override
+    public Failure checkHookBudget(Hook hook, String player) {
+      return null;
     }
 
     @Override

@@ -113,6 +113,17 @@ class OverrunTest {
     assertThat(callMethod("service", "box/shared", "hasReceived", false)).isEqualTo("true");
   }
 
+  @Test
+  void refusesLegWhoseSettlementHookHasNoBudget() {
+    callMethod("service", "box/shared", "mint", false);
+    callMethod("service", "box/0", "mint", false);
+    assertThat(callMethod("player/eve", "box/0", "give", true)).contains("exchangeId");
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(callMethod("player/eve", "box/0", "give", false)).contains(BUDGET_FAILURE);
+    assertThat(cluster.readWorkerCounter("leasehold.dead.letters")).isOne();
+  }
+
   private void overrunOnEachObject(String method) {
     for (int index = 0; index < OBJECT_COUNT; index++) {
       callMethod("service", "box/" + index, "compute", false);

@@ -1,5 +1,6 @@
 package dev.leasehold.worker.executor;
 
+import java.util.function.Function;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -145,8 +146,18 @@ final class ExchangeBridge implements ExchangeHost {
   }
 
   @Override
-  public Supplier<@Nullable Failure> startHookLimit() {
-    return handlers.startHookLimit();
+  public Function<Hook, @Nullable Failure> startHookLimit() {
+    Supplier<@Nullable Failure> limit = handlers.startHookLimit();
+    return hook -> {
+      turn.chargeTo(findHook(hook));
+      return limit.get();
+    };
+  }
+
+  @Override
+  public @Nullable Failure checkHookBudget(Hook hook, @Nullable String player) {
+    MethodBinding function = findHook(hook);
+    return function == null ? null : function.overruns.checkBudget(turn.getActivation().objectId, player, clock.getNanoTime());
   }
 
   @Override
