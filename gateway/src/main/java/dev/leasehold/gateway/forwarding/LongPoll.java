@@ -86,7 +86,7 @@ public final class LongPoll implements Subscriber {
   }
 
   private void handleReply(ObjectReply reply) {
-    // A queue exists only from its first entry on.
+    // A service exists only from its first request on.
     ObjectReply outcome =
         reply instanceof ObjectReply.Failure failure && failure.code() == ErrorCode.NOT_FOUND
             ? new ObjectReply.Success(JSON_NULL, 0)

@@ -46,8 +46,7 @@ public final class WorldView {
   private Map<String, TypeManifest> indexTypes(ReleaseManifest manifest) {
     Map<String, TypeManifest> types = new HashMap<>();
     manifest.types().forEach(type -> types.put(type.name(), type));
-    RuntimeTypes.listConsumerTypes(settings.getRestoreId() != 0)
-        .forEach(type -> types.put(type.name(), type));
+    RuntimeTypes.listConsumerTypes().forEach(type -> types.put(type.name(), type));
     return types;
   }
 

@@ -1,12 +1,11 @@
 package dev.leasehold.object.exchange;
 
-import java.util.function.Function;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.asset.Legs;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,7 +83,8 @@ public interface ExchangeHost {
 
   /**
    * Begins to limit the total CPU time of the hooks that check one request. The result gives a
-   * failure if the limit has been passed, which is an overrun of the hook passed to it, and otherwise null.
+   * failure if the limit has been passed, which is an overrun of the hook passed to it, and
+   * otherwise null.
    */
   Function<Hook, @Nullable Failure> startHookLimit();
 

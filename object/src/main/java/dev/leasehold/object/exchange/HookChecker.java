@@ -1,6 +1,5 @@
 package dev.leasehold.object.exchange;
 
-import java.util.function.Function;
 import dev.leasehold.object.exchange.ReservationChecker.Available;
 import dev.leasehold.object.exchange.ReservationChecker.Blocked;
 import dev.leasehold.object.exchange.ReservationChecker.Impossible;
@@ -11,6 +10,7 @@ import dev.leasehold.protocol.asset.Transfer;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -84,13 +84,18 @@ final class HookChecker {
         : new Available(dependsOnOthers);
   }
 
-  /** Overlapping shared reservations would otherwise starve a request that needs an exclusive one. */
+  /**
+   * Overlapping shared reservations would otherwise starve a request that needs an exclusive one.
+   */
   private @Nullable ExchangeId findOlderWaiter(ExchangeState state) {
     for (ExchangeChange.AddWaiter waiter : state.getBlockedWaiters()) {
       ExchangeMessage.Reserve other = waiter.request();
-      if (waiter.isQueued() && other.id().isOlderThan(request.id()) && changesLedger(other)
- // Only its hooks keep it waiting.
- && new ReservationChecker(objectId, ledger, state, host, other).checkRequest() instanceof Available) {
+      if (waiter.isQueued()
+          && other.id().isOlderThan(request.id())
+          && changesLedger(other)
+          // Only its hooks keep it waiting.
+          && new ReservationChecker(objectId, ledger, state, host, other).checkRequest()
+              instanceof Available) {
         return other.id();
       }
     }
@@ -108,7 +113,8 @@ final class HookChecker {
     boolean hasSettlementHook = host.hasHook(settlementHook);
     for (Move move : request.legs().moves()) {
       if (objectId.equals(isGiving ? move.from() : move.to())) {
-        Failure failure = checkLeg(hook, settlementHook, () -> ExchangeJson.formatLeg(request.id(), move));
+        Failure failure =
+            checkLeg(hook, settlementHook, () -> ExchangeJson.formatLeg(request.id(), move));
         if (failure != null) {
           return failure;
         }
@@ -130,7 +136,8 @@ final class HookChecker {
     }
     for (Transfer transfer : request.legs().transfers()) {
       if (objectId.equals(isGiving ? transfer.from() : transfer.to())) {
-        Failure failure = checkLeg(hook, settlementHook, () -> ExchangeJson.formatLeg(request.id(), transfer));
+        Failure failure =
+            checkLeg(hook, settlementHook, () -> ExchangeJson.formatLeg(request.id(), transfer));
         if (failure != null) {
           return failure;
         }

@@ -146,15 +146,19 @@ final class ExchangeAgentTest {
     TestObject bank = world.addRoot("bank/1", 10);
     bank.hooks.put(Hook.CAN_GIVE, _ -> bank.getLedger().getScriptView().getItemCount() == 0);
     List.of("hero/0", "hero/1", "hero/2").forEach(id -> world.addRoot(id, 10));
-    Operation withdrawal = world.startExchange("hero/0", () -> createGoldTransfer(bank.id, "hero/0"));
-    Operation firstDeposit = world.startExchange("hero/1", () -> createGoldTransfer("hero/1", bank.id));
-    Operation secondDeposit = world.startExchange("hero/2", () -> createGoldTransfer("hero/2", bank.id));
+    Operation withdrawal =
+        world.startExchange("hero/0", () -> createGoldTransfer(bank.id, "hero/0"));
+    Operation firstDeposit =
+        world.startExchange("hero/1", () -> createGoldTransfer("hero/1", bank.id));
+    Operation secondDeposit =
+        world.startExchange("hero/2", () -> createGoldTransfer("hero/2", bank.id));
 
     List.of("hero/1", "hero/0", "hero/2").forEach(id -> world.deliverStep(id, bank.id));
 
     assertThat(bank.getLedger().getIncomingBalance("gold")).isOne();
     world.runUntilIdle();
-    assertThat(List.of(withdrawal.outcome, firstDeposit.outcome, secondDeposit.outcome)).containsOnly("ok");
+    assertThat(List.of(withdrawal.outcome, firstDeposit.outcome, secondDeposit.outcome))
+        .containsOnly("ok");
   }
 
   private static Legs createGoldTransfer(String from, String to) {

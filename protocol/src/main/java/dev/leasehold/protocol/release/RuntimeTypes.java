@@ -67,10 +67,9 @@ public final class RuntimeTypes {
 
   /**
    * Returns the queue types as service tokens see them. They cannot append. Nor can they create a
-   * queue, which an import would then skip, except a feed if {@code isRestored}: its consumers must
-   * learn that the backup had none of its entries.
+   * service, which an import would then refuse. They create a feed, because it stores their group.
    */
-  public static List<TypeManifest> listConsumerTypes(boolean isRestored) {
+  public static List<TypeManifest> listConsumerTypes() {
     return Stream.of(FEED, SERVICE)
         .map(
             type ->
@@ -80,7 +79,7 @@ public final class RuntimeTypes {
                     type.queries(),
                     1,
                     0,
-                    isRestored && type.equals(FEED),
+                    type.equals(FEED),
                     Map.of(),
                     List.of()))
         .toList();

@@ -47,8 +47,11 @@ public final class ObjectFlags {
   /** Set by the shard alone: an import will give the object items, so it must not be destroyed. */
   public static final int HOLDER_RESERVED = 1 << 12;
 
+  /** Status: a feed that has had neither an entry nor a restore, so an import may replace it. */
+  public static final int UNUSED_FEED = 1 << 13;
+
   public static final int STATUS_MASK =
-      EXISTS | TICKING | OPEN_WORK | DESTROYED | PROBING | MIGRATION_FAILED;
+      EXISTS | TICKING | OPEN_WORK | DESTROYED | PROBING | MIGRATION_FAILED | UNUSED_FEED;
 
   private ObjectFlags() {}
 }

@@ -4,10 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.leasehold.object.log.ObjectLog;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.object.DeadLetterContent;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.shard.CallKey;
+import dev.leasehold.protocol.shard.ImportPhase;
+import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.worker.executor.ExecutorLimits;
@@ -21,7 +24,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Service requests and feeds, through the calls that client libraries make. */
 class QueuesTest extends ScriptedClusterTestBase {
@@ -116,15 +118,72 @@ class QueuesTest extends ScriptedClusterTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A group that claims before the topic's first entry is not stored",
-      withExceptions = AssertionError.class)
   void storesGroupThatClaimsBeforeTheFirstEntry() {
     callMethod(FEED, "claim", "{'group':'early'}");
     callMethod("box/1", "post", "{'first':0}");
     cluster.runFor(Duration.ofSeconds(1));
 
     assertThat(callMethod(FEED, "deleteGroup", "{'group':'early'}")).isEqualTo("true");
+  }
+
+  @Test
+  void importReplacesFeedThatOnlyAConsumerHasUsed() {
+    callMethod("box/1", "post", "{'first':0,'count':0}");
+    assertThat(claimEntries(FEED, "early")).isEmpty();
+    restartWorker();
+    assertThat(claimEntries(FEED, "early")).isEmpty();
+    setImportPhase(ImportPhase.RESERVING);
+    callMethod("box/1", "post", "{'first':1}");
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(findImportConflicts()).isEmpty();
+    assertThat(sendImportRequest(new ShardRequest.ReserveIds(List.of(FEED), true))).isEmpty();
+    setImportPhase(ImportPhase.ENDED);
+    ObjectLog log = ObjectLog.createEmpty(FEED);
+    String state = "{'tail':['imported'],'tailOffset':0,'tailLength':8,'segmentsLength':0}";
+    log.getScript().setStateJson(state.replace('\'', '"').getBytes(UTF_8), 1);
+    var feed = new ShardRequest.ImportedObject(FEED, ObjectFlags.EXISTS, 0, 0, log.encodeChanges());
+    assertThat(sendImportRequest(new ShardRequest.ImportObjects(List.of(feed)))).isEmpty();
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(callMethod(FEED, "read", "{'from':0,'to':2}"))
+        .containsSubsequence("imported", "box/1");
+  }
+
+  @Test
+  void importKeepsFeedThatGotAnEntryAfterItsConsumerStarted() {
+    assertThat(claimEntries(FEED, "early")).isEmpty();
+    callMethod("box/1", "post", "{'first':0}");
+    cluster.runFor(Duration.ofSeconds(1));
+    restartWorker();
+    assertThat(listNumbers(claimEntries(FEED, "early"))).containsExactly(0);
+
+    assertThat(findImportConflicts()).containsExactly(FEED);
+    assertThat(sendImportRequest(new ShardRequest.ReserveIds(List.of(FEED), true)))
+        .containsExactly(FEED);
+  }
+
+  @Test
+  void feedWithoutEntriesDoesNotCountTowardTheQueueLimit() {
+    callMethod("box/1", "spread", "{'first':0,'count':990}");
+    for (int index = 0; index < 20; index++) {
+      assertThat(claimEntries(FEED + index, "early")).isEmpty();
+    }
+    cluster.runFor(Duration.ofSeconds(3));
+
+    assertThat(callMethod("box/1", "post", "{'first':0}")).isEqualTo("null");
+  }
+
+  private void setImportPhase(ImportPhase phase) {
+    cluster.sendToAllShards(new ShardRequest.SetImportPhase(1, phase), ShardResponse.Done.class);
+  }
+
+  private List<String> findImportConflicts() {
+    return sendImportRequest(new ShardRequest.FindImportConflicts(Map.of(FEED, "digest")));
+  }
+
+  private List<String> sendImportRequest(ShardRequest request) {
+    return ((ShardResponse.Imported) cluster.sendRequest(0, request)).existingObjectIds();
   }
 
   @Test

@@ -1,7 +1,5 @@
 package dev.leasehold.testkit.simulation;
 
-import java.lang.management.ThreadMXBean;
-import java.lang.management.ManagementFactory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.protocol.object.ObjectReply;
@@ -9,6 +7,8 @@ import dev.leasehold.protocol.release.Release;
 import dev.leasehold.script.ScriptEngine;
 import dev.leasehold.script.ScriptLimits;
 import dev.leasehold.worker.executor.ExecutorLimits;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -80,7 +80,8 @@ class SlowHooksTest {
       assertThat(cluster.waitFor(cluster.submitCall("box/b", "pay", "3")))
           .isInstanceOf(ObjectReply.Success.class);
 
-      // Without the limit, 10,000 legs can take minutes, so the count grows until one result is decisive.
+      // Without the limit, 10,000 legs can take minutes, so the count grows until one result is
+      // decisive.
       ThreadMXBean threads = ManagementFactory.getThreadMXBean();
       ObjectReply reply;
       long cpuNanos;
@@ -90,7 +91,9 @@ class SlowHooksTest {
         long startNanos = threads.getCurrentThreadCpuTime();
         reply = cluster.waitFor(cluster.submitCall("box/a", "pay", Integer.toString(legCount)));
         cpuNanos = threads.getCurrentThreadCpuTime() - startNanos;
-      } while (reply instanceof ObjectReply.Success && legCount < 10_000 && cpuNanos < MAX_EXCHANGE_CPU_TIME.toNanos());
+      } while (reply instanceof ObjectReply.Success
+          && legCount < 10_000
+          && cpuNanos < MAX_EXCHANGE_CPU_TIME.toNanos());
 
       assertThat(reply)
           .isInstanceOfSatisfying(

@@ -1,12 +1,12 @@
 package dev.leasehold.testkit.simulation;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ObjectRequest;
 import dev.leasehold.protocol.shard.GatewayMessage.CallMode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -156,14 +156,16 @@ class TimeShareTest extends ScriptedClusterTestBase {
 
     for (int count = 0; count < 10; count++) {
       long startMicros = cluster.getTimeMicros();
-      cluster.waitFor(cluster.submitRequest("leaf/idle", CallMode.READ, new ObjectRequest.Inspect()));
+      cluster.waitFor(
+          cluster.submitRequest("leaf/idle", CallMode.READ, new ObjectRequest.Inspect()));
       assertThat(cluster.getTimeMicros() - startMicros).isLessThan(1_500_000);
     }
   }
 
   @Test
   void overloadByNestedCallsRejectsTheMethodThatMakesThem() {
-    IntStream.range(0, OVERLOADED_LEAF_COUNT).forEach(index -> callMethod("leaf/" + index, "delegate", "{}"));
+    IntStream.range(0, OVERLOADED_LEAF_COUNT)
+        .forEach(index -> callMethod("leaf/" + index, "delegate", "{}"));
     setTurnCosts(Scheduler.MILLISECOND / 100, 40 * Scheduler.MILLISECOND);
     List<CompletableFuture<ObjectReply>> nestedReplies = new ArrayList<>();
     List<CompletableFuture<ObjectReply>> directReplies = new ArrayList<>();
@@ -178,8 +180,12 @@ class TimeShareTest extends ScriptedClusterTestBase {
       cluster.runFor(Duration.ofMillis(20));
     }
 
-    assertThat(directReplies).map(cluster::waitFor).hasOnlyElementsOfType(ObjectReply.Success.class);
-    assertThat(nestedReplies).map(cluster::waitFor).hasAtLeastOneElementOfType(ObjectReply.Failure.class);
+    assertThat(directReplies)
+        .map(cluster::waitFor)
+        .hasOnlyElementsOfType(ObjectReply.Success.class);
+    assertThat(nestedReplies)
+        .map(cluster::waitFor)
+        .hasAtLeastOneElementOfType(ObjectReply.Failure.class);
   }
 
   /** A turn that writes to the script log takes {@code slowTurnNanos} longer. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.leasehold.object.log.ObjectLog;
 import dev.leasehold.object.schedule.Schedule;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
+import dev.leasehold.protocol.release.RuntimeTypes;
 import dev.leasehold.protocol.release.TypeManifest;
 import dev.leasehold.protocol.shard.ChainRoot;
 import dev.leasehold.protocol.shard.ObjectFlags;
@@ -134,6 +135,9 @@ final class Activation extends SchedulerEntry {
   private CrashLoopDetector.@Nullable Recovery recovery;
   private long heapBytes;
 
+  /** See {@link ObjectFlags#UNUSED_FEED}. */
+  private boolean isUnusedFeed;
+
   /** 0 while the heap is below the limits of {@link MemoryBudget}. */
   private long maxHeapBytes;
 
@@ -143,6 +147,7 @@ final class Activation extends SchedulerEntry {
     objectId = header.objectId();
     epoch = header.epoch();
     isReservedHolder = (header.flags() & ObjectFlags.HOLDER_RESERVED) != 0;
+    isUnusedFeed = (header.flags() & ObjectFlags.UNUSED_FEED) != 0;
     quarantine = header.quarantine();
     recordVersion = header.version();
     tickNumber = header.tickNumber();
@@ -294,7 +299,14 @@ final class Activation extends SchedulerEntry {
   void markCreated() {
     checkState(existence == Existence.ABSENT, "be created");
     existence = Existence.EXISTING;
+    isUnusedFeed = type != null && type.isQueue && type.manifest.equals(RuntimeTypes.FEED);
     setTicking(type != null && type.hasTick() && !getSchedule().isStopped());
+  }
+
+  /** Call before each handler of a queue. */
+  void recordQueueCall(String method) {
+    isUnusedFeed &=
+        !method.equals(RuntimeTypes.APPEND) && registration.getSettings().getRestoreId() == 0;
   }
 
   void markDestroyed() {
@@ -335,6 +347,7 @@ final class Activation extends SchedulerEntry {
     return (exists() ? ObjectFlags.EXISTS : 0)
         | (isDestroyed() ? ObjectFlags.DESTROYED : 0)
         | (isTicking ? ObjectFlags.TICKING : 0)
+        | (isUnusedFeed && exists() ? ObjectFlags.UNUSED_FEED : 0)
         | (getLog().hasOpenWork() ? ObjectFlags.OPEN_WORK : 0)
         | (blockingFailure != null && quarantine == null ? ObjectFlags.MIGRATION_FAILED : 0)
         | (recovery == null ? 0 : recovery.getRecordFlags());

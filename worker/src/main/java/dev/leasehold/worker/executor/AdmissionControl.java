@@ -6,7 +6,6 @@ import dev.leasehold.protocol.object.ObjectRequest;
 import dev.leasehold.protocol.shard.ChainRoot;
 import dev.leasehold.protocol.shard.WorkerMessage;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +42,8 @@ final class AdmissionControl {
   /** {@code descendantCost} has the turns of other objects in the chains of {@code function}. */
   private record LateFunction(MethodBinding function, CostCounter descendantCost) {
     long getRecentNanos(long uptimeMillis) {
-      return function.cost.getRecentNanos(uptimeMillis) + descendantCost.getRecentNanos(uptimeMillis);
+      return function.cost.getRecentNanos(uptimeMillis)
+          + descendantCost.getRecentNanos(uptimeMillis);
     }
   }
 
@@ -153,8 +153,9 @@ final class AdmissionControl {
       executorOverload.recordDelay(executorDelayNanos, nowNanos);
     }
     // The first operand starts to measure the function's chains before the overload begins.
-    boolean isRejected = hasUsedTimeShare(activation, invoke.method()) &&
-        (overload.isOverloaded(nowNanos) || executorOverload.isOverloaded(nowNanos));
+    boolean isRejected =
+        hasUsedTimeShare(activation, invoke.method())
+            && (overload.isOverloaded(nowNanos) || executorOverload.isOverloaded(nowNanos));
     if (isRejected) {
       rejectCall(activation, call);
     }
@@ -184,9 +185,12 @@ final class AdmissionControl {
     }
     clearExpiredFunctions();
     lastOverloadNanos = clock.getNanoTime();
-    LateFunction called = lateFunctions.compute(
-        new ChainRoot(activation.objectId, ChainRoot.hashMethod(functionName)).toTypeRoot(),
-        (_, previous) -> new LateFunction(function, previous == null ? new CostCounter() : previous.descendantCost()));
+    LateFunction called =
+        lateFunctions.compute(
+            new ChainRoot(activation.objectId, ChainRoot.hashMethod(functionName)).toTypeRoot(),
+            (_, previous) ->
+                new LateFunction(
+                    function, previous == null ? new CostCounter() : previous.descendantCost()));
     long totalNanos = 0;
     for (LateFunction late : lateFunctions.values()) {
       totalNanos += late.getRecentNanos(clock.getUptimeMillis());

@@ -1,6 +1,5 @@
 package dev.leasehold.worker.executor;
 
-import java.util.function.Function;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -18,6 +17,7 @@ import dev.leasehold.script.StepResult;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -157,7 +157,9 @@ final class ExchangeBridge implements ExchangeHost {
   @Override
   public @Nullable Failure checkHookBudget(Hook hook, @Nullable String player) {
     MethodBinding function = findHook(hook);
-    return function == null ? null : function.overruns.checkBudget(turn.getActivation().objectId, player, clock.getNanoTime());
+    return function == null
+        ? null
+        : function.overruns.checkBudget(turn.getActivation().objectId, player, clock.getNanoTime());
   }
 
   @Override

@@ -348,6 +348,9 @@ final class TurnRunner {
     if (failure == null && !activation.exists()) {
       failure = handlers.initObject(HandlerRunner.NO_ARGUMENTS, caller, chain);
     }
+    if (failure == null && requireNonNull(activation.getType()).isQueue) {
+      activation.recordQueueCall(name);
+    }
     return failure;
   }
 

@@ -55,7 +55,7 @@ final class ImportGate {
       return false;
     }
     boolean isDelayed =
-        object.isAbsent()
+        object.isImportable()
             ? phases.containsValue(ImportPhase.RESERVING)
             : (object.getRelease() == 0 && !hasInput && !object.hasAnyFlag(ObjectFlags.OPEN_WORK));
     if (isDelayed) {
@@ -67,7 +67,7 @@ final class ImportGate {
   /** Returns whether an unfinished import may still create {@code object}. */
   boolean mayBeImported(StoredObject object) {
     return object.hasAnyFlag(ObjectFlags.IMPORT_RESERVED)
-        || (object.isAbsent() && phases.containsValue(ImportPhase.RESERVING));
+        || (object.isImportable() && phases.containsValue(ImportPhase.RESERVING));
   }
 
   void setPhase(long importId, ImportPhase phase, Consumer<ShardResponse> callback) {
@@ -123,7 +123,7 @@ final class ImportGate {
   private void revokeAbsentObjects() {
     for (Registration registration : state.registrations.values()) {
       for (StoredObject object : registration.objects) {
-        if (object.isAbsent()) {
+        if (object.isImportable()) {
           proposer.propose(new Command.Revoke(object.id, object.getEpoch()));
         }
       }

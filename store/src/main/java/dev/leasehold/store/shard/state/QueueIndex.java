@@ -1,12 +1,13 @@
 package dev.leasehold.store.shard.state;
 
 import dev.leasehold.protocol.release.RuntimeTypes;
-import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.store.group.StorageView;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The IDs of the shard's feeds and services. It is derived from the headers, and only grows. */
+/**
+ * The IDs of the shard's services and used feeds. It is derived from the headers, and only grows.
+ */
 public final class QueueIndex {
   private static final List<String> ID_PREFIXES =
       List.of(RuntimeTypes.FEED.name() + "/", RuntimeTypes.SERVICE.name() + "/");
@@ -22,7 +23,7 @@ public final class QueueIndex {
           fromKey,
           toKey,
           (key, value) -> {
-            if ((StoredObject.Row.CODEC.decode(value).header().flags() & ObjectFlags.EXISTS) != 0) {
+            if (ShardState.isInUse(StoredObject.Row.CODEC.decode(value).header().flags())) {
               objectIds.add(StorageKeys.decodeObjectKey(key));
             }
             return true;
