@@ -32,7 +32,9 @@ import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -229,6 +231,61 @@ class IdentityProviderTest {
     for (String token : tokens) {
       assertThat(sendCall(token)).as("token %d", tokens.indexOf(token)).isEqualTo(401);
     }
+  }
+
+  @Test
+  void refusesTimesThatOverflowAsMilliseconds() throws Exception {
+    long nowSeconds = Instant.now().getEpochSecond();
+    // A multiple of 2^61 seconds is 0 milliseconds, modulo 2^64.
+    for (JWTClaimsSet.Builder claims :
+        List.of(
+            createClaims().claim("exp", nowSeconds + 600 + (1L << 61)),
+            createClaims().claim("exp", nowSeconds + 600 - (1L << 61)),
+            createClaims().claim("nbf", 1e16),
+            createClaims().claim("nbf", 1e300))) {
+      assertThat(sendCall(signClaims(signingKey, claims))).as("%s", claims.build()).isEqualTo(401);
+    }
+    JWTClaimsSet.Builder validClaims =
+        createClaims().claim("exp", nowSeconds + 600.5).claim("nbf", -62_135_596_800L);
+    assertThat(sendCall(signClaims(signingKey, validClaims))).isEqualTo(200);
+  }
+
+  @Test
+  void reportsMalformedClaimsRatherThanAlgorithm() throws Exception {
+    String token = signClaims(signingKey, createClaims().claim("jti", 7));
+    String request = "{'id':1,'op':'authenticate','token':'" + token + "'}";
+    assertThat(gateway.connect().upgrade(null).exchangeMessage(request).toString())
+        .contains("malformed claims");
+  }
+
+  @Test
+  void fetchesKeysOfSecondEntryWhenItIsAdded() throws Exception {
+    assertThat(sendCall(signClaims(signingKey, createClaims()))).isEqualTo(200);
+    TokenKey movedKey =
+        TokenKey.createForProvider(
+            new IdentityProvider(jwksUrl + "/moved", ISSUER, "game", "orc/mock-"));
+    gateway.server.setTokenKeys(List.of(gateway.key, providerKey, movedKey));
+    Polling.awaitCondition("the added entry's keys are fetched", () -> fetchCount.get() == 2);
+  }
+
+  @Test
+  void abortsFetchOfKeySetThatArrivesSlowly() {
+    provider.createContext(
+        "/slow",
+        exchange -> {
+          try (exchange) {
+            exchange.sendResponseHeaders(200, 0);
+            long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(20);
+            while (System.nanoTime() - endNanos < 0) {
+              exchange.getResponseBody().write(' ');
+              exchange.getResponseBody().flush();
+              LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(100));
+            }
+            exchange.getResponseBody().write(keySetJson.getBytes(UTF_8));
+          }
+        });
+    assertThatThrownBy(() -> validateProvider(jwksUrl.replace("/keys", "/slow"), "orc/"))
+        .hasMessageContaining("timed out");
   }
 
   @Test

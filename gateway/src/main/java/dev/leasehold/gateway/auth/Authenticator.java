@@ -41,6 +41,15 @@ public final class Authenticator {
             key.id(), existing == null ? new ProviderVerifier(key, key.provider()) : existing);
       }
     }
+    if (current.size() > 1) {
+      // While another entry verifies an issuer's tokens, none of them causes a new entry's fetch.
+      current.forEach(
+          (keyId, provider) -> {
+            if (!providers.containsKey(keyId)) {
+              var _ = provider.getPublicKeys().requestFetch();
+            }
+          });
+    }
     keys = List.copyOf(currentKeys);
     providers = current;
   }

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -29,6 +30,7 @@ import org.slf4j.LoggerFactory;
 final class ProviderKeys {
   private static final Logger LOGGER = LoggerFactory.getLogger(ProviderKeys.class);
   private static final int FETCH_TIMEOUT_MILLIS = 2_000;
+  private static final int TOTAL_FETCH_TIMEOUT_MILLIS = 10_000;
   private static final int MAX_KEY_SET_BYTES = 1 << 20;
   private static final int MAX_WAITER_COUNT = 10_000;
   private static final ResourceRetriever RETRIEVER =
@@ -60,7 +62,7 @@ final class ProviderKeys {
   }
 
   static List<Key> fetchKeys(URL url) throws IOException {
-    String content = RETRIEVER.retrieveResource(url).getContent();
+    String content = fetchContent(url);
     try {
       List<Key> keys = new ArrayList<>();
       for (Map<String, Object> member :
@@ -77,6 +79,24 @@ final class ProviderKeys {
       return keys;
     } catch (ParseException | RuntimeException error) {
       throw new IOException("the response is not a JSON Web Key Set", error);
+    }
+  }
+
+  /** The retriever limits only each read. An interrupt closes a virtual thread's socket. */
+  private static String fetchContent(URL url) throws IOException {
+    FutureTask<String> fetch = new FutureTask<>(() -> RETRIEVER.retrieveResource(url).getContent());
+    Thread.startVirtualThread(fetch);
+    try {
+      return fetch.get(TOTAL_FETCH_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+    } catch (ExecutionException error) {
+      throw error.getCause() instanceof IOException cause ? cause : new IOException(error);
+    } catch (TimeoutException error) {
+      throw new IOException("timed out after " + TOTAL_FETCH_TIMEOUT_MILLIS + " ms", error);
+    } catch (InterruptedException error) {
+      Thread.currentThread().interrupt();
+      throw new IOException("interrupted while fetching " + url, error);
+    } finally {
+      fetch.cancel(/* mayInterruptIfRunning= */ true);
     }
   }
 

@@ -112,7 +112,7 @@ public final class ProviderVerifier {
     }
     // A key cannot contain '/'. Escaping '%' too keeps different subjects different.
     String objectId = provider.subjectPrefix() + subject.replace("%", "%25").replace("/", "%2F");
-    return Tokens.createPrincipal(Role.PLAYER, objectId, claims, key, now)
+    return Tokens.createPrincipal(Role.PLAYER, objectId, token, key, now)
         .withPublicKey(signingKey.thumbprint());
   }
 

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,6 +102,7 @@ public final class Tokens {
     try {
       SignedJWT jwt = SignedJWT.parse(token);
       if (!JWSAlgorithm.HS256.equals(jwt.getHeader().getAlgorithm())) {
+        requireWellFormedClaims(jwt);
         throw createError(
             "token header alg must be HS256, unless iss and aud match an identity provider");
       }
@@ -115,6 +117,19 @@ public final class Tokens {
       // The parser's message may quote the token. It also throws unchecked exceptions on bad input.
       throw new ApiException(
           ErrorCode.UNAUTHENTICATED, "token is not a well-formed JWT with a known role", error);
+    }
+  }
+
+  /** A token with malformed claims matches no identity provider, whatever its iss and aud. */
+  private static void requireWellFormedClaims(SignedJWT token) {
+    try {
+      token.getJWTClaimsSet();
+    } catch (ParseException error) {
+      throw new ApiException(
+          ErrorCode.UNAUTHENTICATED,
+          "token has malformed claims: iss, sub, aud and jti must be strings, and exp, nbf and iat"
+              + " numbers",
+          error);
     }
   }
 
@@ -152,17 +167,18 @@ public final class Tokens {
     if (subject == null || roleName == null || claims.getExpirationTime() == null) {
       throw createError("token must have the claims sub, role and exp");
     }
-    return createPrincipal(Role.parse(roleName), subject, claims, key, now);
+    return createPrincipal(Role.parse(roleName), subject, token, key, now);
   }
 
   /** Applies the rules for every token whose signature is verified and whose claims have exp. */
   static Principal createPrincipal(
-      Role role, String subject, JWTClaimsSet claims, TokenKey key, Instant now) {
+      Role role, String subject, SignedJWT token, TokenKey key, Instant now) {
     String subjectError = findSubjectError(role, subject);
     if (subjectError != null) {
       throw createError("token claim sub is invalid: " + subjectError);
     }
-    Instant expiresAt = claims.getExpirationTime().toInstant();
+    Map<String, Object> claims = token.getPayload().toJSONObject();
+    Instant expiresAt = readTime(claims, "exp");
     if (!now.isBefore(expiresAt)) {
       throw createError("token expired at " + expiresAt);
     }
@@ -171,15 +187,27 @@ public final class Tokens {
           "token claim exp (%d) is more than %d days ahead; its unit is seconds, not milliseconds"
               .formatted(expiresAt.getEpochSecond(), MAX_LIFETIME.toDays()));
     }
-    Date notBefore = claims.getNotBeforeTime();
-    if (notBefore != null && now.plus(MAX_CLOCK_SKEW).isBefore(notBefore.toInstant())) {
-      throw createError("token is not valid before " + notBefore.toInstant());
+    Instant notBefore = readTime(claims, "nbf");
+    if (now.plus(MAX_CLOCK_SKEW).isBefore(notBefore)) {
+      throw createError("token is not valid before " + notBefore);
     }
 
     if (!key.maxRole().includes(role)) {
       throw createError(describeExcessRole(key, role));
     }
     return new Principal(role, subject, expiresAt.toEpochMilli(), key.id());
+  }
+
+  /**
+   * Returns the claim {@code name}, or {@link Instant#MIN} if it is absent. The conversion to
+   * milliseconds in {@link JWTClaimsSet} can overflow.
+   */
+  private static Instant readTime(Map<String, Object> claims, String name) {
+    return claims.get(name) instanceof Number seconds
+        ? Instant.ofEpochSecond(
+            Math.clamp(
+                seconds.longValue(), Instant.MIN.getEpochSecond(), Instant.MAX.getEpochSecond()))
+        : Instant.MIN;
   }
 
   private static String describeExcessRole(TokenKey key, Role role) {
