@@ -42,7 +42,7 @@ export class QueueConsumer {
     this.#callQueue = callQueue;
     this.#handleClaim = handleClaim;
     this.#concurrency = concurrency;
-    this.#onError = (/** @type {unknown} */ error) => void (this.#isAborted || onError(error));
+    this.#onError = (/** @type {unknown} */ error) => void (this.#isAborted || callErrorHandler(onError, error));
   }
 
   /** Rejects if the token may not use the queue. */
@@ -152,6 +152,20 @@ export class QueueConsumer {
 }
 
 /**
+ * Logs a failure of `onError`, which must not end the consumer.
+ *
+ * @param {(error: unknown) => unknown} onError
+ * @param {unknown} error
+ */
+async function callErrorHandler(onError, error) {
+  try {
+    await onError(error);
+  } catch (callbackError) {
+    console.error("onError failed:", callbackError);
+  }
+}
+
+/**
  * @param {string} topic
  * @param {FeedOptions} options
  * @param {(entries: FeedEntry<any>[]) => unknown} onBatch
@@ -215,7 +229,7 @@ async function runHandler(handlers, { id, object, method, args, deadlineMs }) {
   } catch (error) {
     return {
       error:
-        error instanceof RefusedError ? { reason: error.reason, details: error.details } : { message: String(error) },
+        error instanceof RefusedError && error.isFinal ? { reason: error.reason, details: error.details } : { message: String(error) },
     };
   }
 }

@@ -6,6 +6,7 @@ import assert from "node:assert/strict";
 import { EventEmitter, once } from "node:events";
 import { test } from "node:test";
 import { setImmediate } from "node:timers/promises";
+import { RefusedError } from "../src/errors.js";
 import { createFeedHandler, createServiceHandler, QueueConsumer } from "../src/queue-consumer.js";
 
 const REQUEST = { id: "request-1", object: "player/1", method: "verify", args: {}, deadlineMs: 5000 };
@@ -121,3 +122,35 @@ test("releases a request whose deadline may have passed while its claim was in f
   await answerClaim(0, { from: 3, to: 4 });
   assert.equal(verify.mock.callCount(), 1);
 });
+
+for (const retrySafe of [false, true]) {
+  test(`responds with a nested call's refusal only if it is final (retrySafe: ${retrySafe})`, async (context) => {
+    const refusal = new RefusedError({ code: "refused", detail: "no", reason: "no", retrySafe }, REQUEST.id, true);
+    const handleClaim = createServiceHandler({ verify: () => Promise.reject(refusal) });
+    const { calls, answerClaim } = await startConsumer(context, handleClaim);
+    await answerClaim(0, { from: 0, to: 1 });
+    assert.equal(calls.respond[0].error.reason, retrySafe ? undefined : "no");
+  });
+}
+
+for (const [failure, onError] of Object.entries({
+  throws: () => assert.fail("defect in onError"),
+  rejects: () => Promise.reject(new Error("defect in onError")),
+})) {
+  test(`keeps claiming after onError ${failure}`, async (context) => {
+    context.mock.timers.enable({ apis: ["setTimeout", "setInterval"] });
+    const logError = context.mock.method(console, "error", () => {});
+    let claimCount = 0;
+    const callQueue = async (/** @type {string} */ method) => {
+      if (method === "claim") throw new Error(`claim ${++claimCount} failed`);
+    };
+    const consumer = new QueueConsumer(callQueue, createServiceHandler({}), { concurrency: 1, onError });
+    context.after(() => consumer.abort());
+    await consumer.start();
+    await setImmediate();
+    context.mock.timers.tick(2000);
+    await setImmediate();
+    assert.equal(claimCount, 2);
+    assert.match(String(logError.mock.calls.at(-1)?.arguments), /defect in onError/);
+  });
+}

@@ -107,6 +107,9 @@ final class ClaimHandlers {
                   Instant.ofEpochMilli(entry.path("deadlineMs").asLong())));
       return result == null ? Map.of() : Map.of("result", result);
     } catch (RefusedException refusal) {
+      if (!refusal.isFinal()) {
+        return describeError(refusal.toString());
+      }
       return Map.of(
           "error",
           refusal.getDetails().isMissingNode()

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerationException;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.util.JsonGeneratorDelegate;
 import java.io.IOException;
+import java.math.BigDecimal;
 
 /** Rejects NaN and infinities, which Jackson would write as strings. */
 final class FiniteNumberGenerator extends JsonGeneratorDelegate {
@@ -21,6 +22,18 @@ final class FiniteNumberGenerator extends JsonGeneratorDelegate {
   public void writeNumber(float value) throws IOException {
     requireFinite(value);
     super.writeNumber(value);
+  }
+
+  /** Writes an integral value as an integer literal, which the server checks for rounding. */
+  @Override
+  public void writeNumber(BigDecimal value) throws IOException {
+    if (value != null
+        && Double.isFinite(value.doubleValue())
+        && value.stripTrailingZeros().scale() <= 0) {
+      super.writeNumber(value.toBigInteger());
+    } else {
+      super.writeNumber(value);
+    }
   }
 
   @Override

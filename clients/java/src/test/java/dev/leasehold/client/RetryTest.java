@@ -21,6 +21,7 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
@@ -30,6 +31,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -57,6 +59,7 @@ class RetryTest {
   private final ObjectNode result =
       Json.MAPPER.createObjectNode().put("serverTime", SERVER_TIME_MILLIS).put("after", 0);
   private final BlockingQueue<String> queueMethods = new LinkedBlockingQueue<>();
+  private final Map<String, JsonNode> lastArguments = new ConcurrentHashMap<>();
   private volatile long deadlineMillis = 100;
   private volatile boolean changesSubject;
   private volatile long monotonicMillis;
@@ -131,6 +134,36 @@ class RetryTest {
               throw new NoClassDefFoundError("Receipt");
             }));
     assertThat(queueMethods.poll(10, TimeUnit.SECONDS)).isEqualTo("respond");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, reason", "true, message"})
+  void respondsWithNestedRefusalOnlyIfItIsFinal(boolean isRetrySafe, String expectedMember)
+      throws Exception {
+    deadlineMillis = 60_000;
+    client.serveRequests(
+        "payments",
+        Map.of(
+            "verify",
+            request -> {
+              throw new RefusedException(
+                  "no", "call-1", "no", NullNode.instance, isRetrySafe, /* isSuppliedId= */ true);
+            }));
+    assertThat(queueMethods.poll(10, TimeUnit.SECONDS)).isEqualTo("respond");
+    assertThat(lastArguments)
+        .hasEntrySatisfying(
+            "respond", arguments -> assertThat(arguments.path("error").has(expectedMember)).isTrue());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "9007199254740993.00, 9007199254740993",
+    "9.007199254740993E+16, 90071992547409930",
+    "1.50, 1.5"
+  })
+  void sendsIntegralDecimalAsInteger(BigDecimal argument, String expectedJson) {
+    client.call("orc/1", "hit", argument);
+    assertThat(lastArguments.get("hit")).hasToString(expectedJson);
   }
 
   @Test
@@ -453,6 +486,7 @@ class RetryTest {
       if (isSilent) {
         return;
       }
+      lastArguments.put(request.path("method").asText(), request.path("args"));
       if (request.path("object").asText().startsWith("leasehold-service/")) {
         answerQueueRequest(context, request.path("method").asText(), response);
         return;

@@ -1,0 +1,13 @@
+# A service turned a nested call's non-final refusal into a final one
+
+**Found by** a model testing clients.
+
+**Symptom.** A handler made a call with a supplied ID and let its error pass. The response was `refused`, although another attempt of that call could take effect.
+
+**Cause.** Both libraries tested only the class of the error.
+
+**Fix.** A refusal that is not final becomes `script_error`, like any other exception.
+
+**Cost.** None.
+
+**Test.** `queue-consumer.test.js` and `RetryTest.respondsWithNestedRefusalOnlyIfItIsFinal`.
