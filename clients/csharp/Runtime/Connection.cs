@@ -183,9 +183,7 @@ namespace Leasehold
         private static JObject ParseMessage(MemoryStream message)
         {
             string text = Encoding.UTF8.GetString(message.GetBuffer(), 0, (int)message.Length);
-            // By default, the reader rewrites strings that look like dates, and limits the depth to 64.
-            return JObject.Load(
-                new JsonTextReader(new StringReader(text)) { DateParseHandling = DateParseHandling.None, MaxDepth = null });
+            return JObject.Load(new MessageReader(text));
         }
 
         private void DispatchMessage(JObject message)

@@ -1,4 +1,6 @@
 using System;
+using System.Globalization;
+using System.IO;
 using System.Linq;
 using System.Text;
 using System.Threading;
@@ -96,10 +98,12 @@ namespace Leasehold
             {
                 JToken value = args == null ? new JObject() : args as JToken ?? JToken.FromObject(args);
                 ValidateValue(value, MaxArgumentDepth);
-                string json = value.ToString(Formatting.None);
+                var output = new StringWriter(CultureInfo.InvariantCulture);
+                value.WriteTo(new ArgumentWriter(output));
+                string json = output.ToString();
                 if (StrictUtf8.GetByteCount(json) <= MaxArgumentBytes) return new JRaw(json);
             }
-            catch (Exception error) when (error is JsonException || error is EncoderFallbackException)
+            catch (Exception error) when (error is JsonException || error is EncoderFallbackException || error is OverflowException)
             {
                 throw CreateInvalidRequest($"args cannot be serialized as JSON: {error.Message}");
             }

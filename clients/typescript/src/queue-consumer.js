@@ -229,7 +229,9 @@ async function runHandler(handlers, { id, object, method, args, deadlineMs }) {
   } catch (error) {
     return {
       error:
-        error instanceof RefusedError && error.isFinal ? { reason: error.reason, details: error.details } : { message: String(error) },
+        error instanceof RefusedError && error.isFinal
+          ? { reason: error.reason, details: error.details }
+          : { message: String(error) },
     };
   }
 }

@@ -19,6 +19,11 @@ internal static class ClientTest
 
     private static void Main(string[] args) => MainThreadContext.RunUntilComplete(async () =>
     {
+        if (args.Contains("--doubles"))
+        {
+            await PreservesDoubles();
+            return;
+        }
         await ReportsTypedErrors();
         await RefusesUnpairedSurrogatesInIds();
         ConvertsKeysThatResembleMetadata();
@@ -28,6 +33,19 @@ internal static class ClientTest
         await HidesWorkerPause();
         await HidesWorkerKillAndKeepsSession(args[0]);
     });
+
+    /// <summary>Mono formats the first value inexactly, and parses the second inexactly.</summary>
+    private static async Task PreservesDoubles()
+    {
+        using (var client = new LeaseholdClient(Urls, AdminToken))
+        {
+            foreach (long bits in new[] { 4633453844206807944, 4630644972081881273 })
+            {
+                CallResult echo = await client.CallAsync("visitor/cs-doubles", "echo", BitConverter.Int64BitsToDouble(bits));
+                AssertEqual(bits, BitConverter.DoubleToInt64Bits(echo.ConvertTo<double>()));
+            }
+        }
+    }
 
     private static async Task ReportsTypedErrors()
     {
@@ -40,6 +58,9 @@ internal static class ClientTest
             await AssertFails(ErrorCodes.TooLarge, client.CallAsync("counter/cs", "add", new string('x', 5000000)));
             await AssertFails(ErrorCodes.InvalidRequest, client.CallAsync("counter/cs", "add", new { x = float.NaN }));
             await AssertFails(ErrorCodes.InvalidRequest, client.CallAsync("counter/cs", "add", "\ud800"));
+            await AssertFails(ErrorCodes.InvalidRequest, client.CallAsync("counter/cs", "add", 9007199254740993m));
+            await AssertFails(ErrorCodes.InvalidRequest, client.CallAsync("counter/cs", "add", new[] { 9007199254740993.00m }));
+            await AssertFails(ErrorCodes.InvalidRequest, client.CallAsync("counter/cs", "add", ulong.MaxValue));
             await AssertFails(ErrorCodes.NotFound, client.SubscribeAsync("dragon/1", RecordEvents(new ConcurrentQueue<string>())));
         }
         var neverAuthenticated = new LeaseholdClient(Urls, () => new TaskCompletionSource<string>().Task);
@@ -119,6 +140,13 @@ internal static class ClientTest
             {
                 await AssertResult(text, client.CallAsync(Player, "echo", text));
             }
+            await AssertResult(1L << 53, client.CallAsync(Player, "echo", 9007199254740992.0m));
+            await AssertResult(-1.25m, client.CallAsync(Player, "echo", -1.25m));
+            string json = @"{""\ud800"":""a\""\\\b\n\udc00\ud800"",""\ud801"":""\\ud800\ufffd"","""":""""}";
+            var members = (await client.CallAsync(Player, "parseJson", json)).ConvertTo<Dictionary<string, string>>();
+            AssertEqual(3, members.Count);
+            AssertEqual("a\"\\\b\n\udc00\ud800", members["\ud800"]);
+            AssertEqual("\\ud800\ufffd", members["\ud801"]);
             var events = new ConcurrentQueue<string>();
             await client.SubscribeAsync(Player, RecordEvents(events));
             await client.CallAsync(Player, "emitAndRevoke");

@@ -15,6 +15,7 @@ export default defineObject({
   queries: {
     getConnectCount: (ctx) => ctx.state.connectCount,
     echo: (_ctx, args) => args,
+    parseJson: (_ctx, text) => JSON.parse(text),
   },
-  playerAccess: { emitAndRevoke: "self", getConnectCount: "self", echo: "self", events: "self" },
+  playerAccess: { emitAndRevoke: "self", getConnectCount: "self", echo: "self", parseJson: "self", events: "self" },
 });

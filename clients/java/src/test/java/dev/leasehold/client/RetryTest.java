@@ -152,7 +152,8 @@ class RetryTest {
     assertThat(queueMethods.poll(10, TimeUnit.SECONDS)).isEqualTo("respond");
     assertThat(lastArguments)
         .hasEntrySatisfying(
-            "respond", arguments -> assertThat(arguments.path("error").has(expectedMember)).isTrue());
+            "respond",
+            arguments -> assertThat(arguments.path("error").has(expectedMember)).isTrue());
   }
 
   @ParameterizedTest

@@ -51,6 +51,7 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The client libraries, tokens and console on a real cluster. The tests that kill a worker run
@@ -188,8 +189,14 @@ class ClientsClusterTest {
   }
 
   @Test
-  @Order(Order.DEFAULT + 1)
-  void csharpClientHidesWorkerPauseAndKill() throws Exception {
+  @ExpectedToFail(
+      value = "Mono converts some doubles to and from text inexactly",
+      withExceptions = AssertionError.class)
+  void csharpClientPreservesDoubles() throws Exception {
+    runProgram("mono", compileCsharpTest(), "--doubles");
+  }
+
+  private static String compileCsharpTest() throws Exception {
     Path home = Path.of(System.getProperty("leasehold.home"));
     String program = directory.resolve("ClientTest.exe").toString();
     runProgram(
@@ -199,6 +206,13 @@ class ClientsClusterTest {
         "-reference:/usr/lib/cli/Newtonsoft.Json-5.0/Newtonsoft.Json.dll",
         "-recurse:" + home.resolve("clients/csharp/Runtime/*.cs"),
         "-recurse:" + home.resolve("tests/system/src/test/csharp/*.cs"));
+    return program;
+  }
+
+  @Test
+  @Order(Order.DEFAULT + 1)
+  void csharpClientHidesWorkerPauseAndKill() throws Exception {
+    String program = compileCsharpTest();
     String playerToken =
         runCommand("token", "create", "--role", "player", "--subject", "visitor/ann")
             .requireSuccess()
