@@ -15,6 +15,6 @@ Node.js although the call fails, or they are undone as in 0.3.0. No fix exists f
 
 The first version counted a `catch` that ends with `refuse()` as able to recover, and changed `catchAfterAwaitingFinally` to match. A model testing the fix showed that refused calls then kept
 a mint. A final `refuse()` now counts as a final `throw`, and that test has its earlier program again. A callback, or a block that only sometimes throws, still kept changes that 0.3.0 had undone; no syntactic rule covers those, so the runtime now runs them.
-See also [other forms of a refusing `catch`](returned-refusal-kept-mint.md).
+See also [the wrong verdicts of that check](recovery-check-verdicts.md) and [other forms of a refusing `catch`](returned-refusal-kept-mint.md).
 
 **Tests.** `RefundTest`: `catchAroundFinally`, `catchCallbackAfterFinally`, `settleAfterFinally`, `catchAroundFinallyOfSameTurn`, `endCatchBeforeFinally`, and the cases from `refuseInCallback` to `recoverInFirstTurn`.

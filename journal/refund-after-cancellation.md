@@ -19,7 +19,7 @@ the real cancellation does beyond that, in a dead letter that a retry applies on
 recording for turns with invalid state, which missed a `finally` that ran before the turn's first change. An unknown result is a truthy proxy, because `undefined` would
 make `isDone = await deliver()` refund in both runs. A sleep or an undecided exchange takes no effect, so it needs no probe.
 
-Two checks only report. A second probe runs to the handler's end, for a flag that is set after a further `await`. `SavedAmounts` knows the amounts that the handler has decreased,
+Two checks only report. A second probe runs to the handler's end, for a flag that is set after a further `await`. Each saved change that [does more than release](cancelled-refund-unreported.md) is listed,
 for a flag such as `result === "ok"`.
 
 **Cost.** Ending a handler with an open `finally` and such a call takes one or two more reloads. A `finally` that records the unknown outcome, as in `status = isDone ? "paid" : "failed"`,

@@ -1,6 +1,7 @@
 package dev.leasehold.script;
 
 import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.object.DeadLetterContent;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,7 @@ public record StepResult(
     boolean limitExceeded,
     @Nullable Failure unhandledFailure) {
   /** The reason of an {@link #unhandledFailure} that lists a cleanup's uncertain changes. */
-  public static final String AMBIGUOUS_CLEANUP_REASON = "ambiguous_cleanup";
+  public static final String AMBIGUOUS_CLEANUP_REASON = DeadLetterContent.AMBIGUOUS_CLEANUP_REASON;
 
   /** Begins the message of such a failure, unless version 0.3.0 wrote it. */
   public static final String AMBIGUOUS_CLEANUP_PREFIX =

@@ -104,7 +104,7 @@ final class DeadLetterRoutes {
     ObjectRequest retry = new ObjectRequest.RetryDeadLetter(content);
     ObjectReply.Failure previousFailure = content.failure();
     for (int attempt = 1; ; attempt++) {
-      if ((previousFailure.isAfterSuspension() || !content.recordsSuspension()) && !isForced) {
+      if (content.mayRepeatSavedTurns(previousFailure) && !isForced) {
         throw new ApiException(
             ErrorCode.REFUSED,
             "%s of %s %s saved turns before it failed, and a retry would repeat their changes and calls. Discard the dead letter, or add --force if repeating them is harmless"

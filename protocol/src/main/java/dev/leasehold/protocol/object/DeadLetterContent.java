@@ -1,5 +1,6 @@
 package dev.leasehold.protocol.object;
 
+import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.codec.Added;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.shard.ChainRoot;
@@ -27,4 +28,21 @@ public record DeadLetterContent(
     @Added @Nullable ChainRoot source,
     @Added boolean recordsSuspension) {
   public static final Codec<DeadLetterContent> CODEC = Codec.of(DeadLetterContent.class);
+
+  /** The reason in the dead letter of a handler that has replied, and so must not be retried. */
+  public static final String UNHANDLED_REJECTION_REASON = "unhandled_rejection";
+
+  public static final String AMBIGUOUS_CLEANUP_REASON = "ambiguous_cleanup";
+
+  /** Returns whether a dead letter with {@code failure} holds no message that could be retried. */
+  public static boolean isReportOnly(ObjectReply.Failure failure) {
+    return failure.code() == ErrorCode.SCRIPT_ERROR
+        && (UNHANDLED_REJECTION_REASON.equals(failure.reason())
+            || AMBIGUOUS_CLEANUP_REASON.equals(failure.reason()));
+  }
+
+  /** {@code latestFailure} is that of the latest retry, or else {@link #failure}. */
+  public boolean mayRepeatSavedTurns(ObjectReply.Failure latestFailure) {
+    return !isReportOnly(failure) && (latestFailure.isAfterSuspension() || !recordsSuspension);
+  }
 }

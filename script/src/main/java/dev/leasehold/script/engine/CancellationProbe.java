@@ -2,11 +2,13 @@ package dev.leasehold.script.engine;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.leasehold.script.engine.CleanupReport.Outcome;
+import dev.leasehold.script.graal.WriteRecorder.Location;
+import dev.leasehold.script.replay.ChangeSummary.Target;
 import dev.leasehold.script.replay.FirstRun;
 import dev.leasehold.script.replay.StepInput;
 import dev.leasehold.script.replay.StepInput.Cancel;
 import dev.leasehold.script.replay.StepInput.Cancel.Stage;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -90,13 +92,50 @@ final class CancellationProbe {
     FirstRun run = new FirstRun(step.getTimeMillis(), 0, step.getRecorder().listChanges());
     FirstRun turnRun = cancel.firstRun();
     return turnRun == null
-        ? cancel.withStage(stage, run)
+        ? cancel.withStage(stage, run).withHistory(step.getSamples().createProbeHistory())
         : cancel.withStage(
             listTargets(run).containsAll(listTargets(turnRun)) ? Stage.ASSUMED : Stage.UNCERTAIN,
             turnRun);
   }
 
-  /** Completes calls before sleeps, which may be their timeouts. */
+  /**
+   * Reports the saved changes of a cancellation in {@link Stage#ASSUMED}, except those that only
+   * release: clearing a value, or reversing the handler's own increase. Follows all filtering.
+   */
+  static void reportPossibleRefunds(Step step, ChangeTracker tracker) {
+    CleanupReport report = step.getReport();
+    step.hostAccess.visitBalanceChanges(
+        (nodeId, key, difference) -> {
+          if (difference != 0) {
+            report.addTarget(Outcome.SAVED, new Target(nodeId, key), difference);
+          }
+        });
+    for (ChangeTracker.Effect effect : tracker.effects) {
+      if (!step.hostAccess.isDiscarded(effect.index())
+          && step.hostAccess.describeEffect(effect.index()).toMessage(effect.origin()) != null) {
+        report.addEffect(Outcome.SAVED, effect.index());
+      }
+    }
+    for (ChangeTracker.Entry entry : tracker.listEntries()) {
+      Location location = entry.location;
+      // A new container may be a part of a withheld value.
+      if (location == null
+          || step.restoredLocations.contains(location)
+          || (!location.node().isSaved() && !step.restoredLocations.isEmpty())) {
+        continue;
+      }
+      double difference = entry.getSums(true).getTotal() - entry.getSums(false).getTotal();
+      if (difference == 0) {
+        if (entry.otherWriteOrigin != null && !entry.isCleared()) {
+          report.addAssignment(Outcome.SAVED, location, null);
+        }
+      } else if (difference > 0
+          || !step.continuation.savedAmounts.isReversal(entry.target, difference)) {
+        report.addIncrement(Outcome.SAVED, location, difference);
+      }
+    }
+  }
+
   private static void completeHandler(Step step) {
     Continuation continuation = step.continuation;
     long maxAllocatedBytes = step.getAllocatedBytes() + FailedSteps.MAX_CONTINUATION_BYTES;
@@ -106,13 +145,7 @@ final class CancellationProbe {
             && continuation.cleanups.hasOpenFinally()
             && step.getAllocatedBytes() <= maxAllocatedBytes;
         count++) {
-      assumeSuccess(
-          step,
-          streamOutstandingIndexes(continuation)
-              .min(
-                  Comparator.comparing(
-                      index -> requireNonNull(continuation.findOperation(index)).isSleep))
-              .orElseThrow());
+      assumeSuccess(step, continuation.selectNextOperation(streamOutstandingIndexes(continuation)));
     }
   }
 

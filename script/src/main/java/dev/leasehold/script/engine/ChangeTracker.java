@@ -55,6 +55,10 @@ final class ChangeTracker implements WriteListener {
 
     double reversed;
     double recovery;
+
+    double getTotal() {
+      return ordinary + cleanup + recovery;
+    }
   }
 
   /** What the step did to one target. */
@@ -93,6 +97,11 @@ final class ChangeTracker implements WriteListener {
 
     private Entry(Target target) {
       this.target = target;
+    }
+
+    /** Returns whether {@link #value} is absent, null or false. */
+    boolean isCleared() {
+      return value == null || value.equals(false) || normalizeValue(value) == Constant.NULL;
     }
 
     Sums getSums(boolean isIncrease) {
@@ -350,7 +359,10 @@ final class ChangeTracker implements WriteListener {
     entry.ordinaryWriteCount += isOrdinary(origin) ? 1 : 0;
     // A script can have another default than 0 for an absent value.
     entry.hasOpaqueWrite |= !(previous instanceof Number && value instanceof Number);
-    double difference = value instanceof Number ? toNumber(value) - toNumber(previous) : Double.NaN;
+    double difference =
+        value instanceof Number && !step.isCurrentTime(value)
+            ? toNumber(value) - toNumber(previous)
+            : Double.NaN;
     if (!Double.isFinite(difference)) {
       entry.otherWriteOrigin = origin;
       return;

@@ -8,6 +8,7 @@ import dev.leasehold.script.graal.WriteRecorder.Write;
 import dev.leasehold.script.replay.FirstRun;
 import dev.leasehold.script.replay.FirstRun.Change;
 import dev.leasehold.script.replay.StepInput;
+import dev.leasehold.script.state.Node;
 import dev.leasehold.script.state.Numbers;
 import dev.leasehold.script.state.Transaction;
 import java.util.ArrayList;
@@ -183,6 +184,17 @@ final class CleanupFilter extends CleanupRecorder {
         });
   }
 
+  /**
+   * A copy of a container also differs from the probe's by what the code before the {@code finally}
+   * wrote there. Its changes are reported instead.
+   */
+  private boolean isCopyInCancellation(Write write) {
+    return write.originalValue instanceof Node
+        && write.value instanceof Node
+        && step.input instanceof StepInput.Cancel cancel
+        && cancel.stage() != StepInput.Cancel.Stage.CERTAIN;
+  }
+
   private void filterWrite(Location location, Write write, Allowance limits) {
     String key = location.key();
     List<Change> allowed = limits.getChanges(hashLocation(location.node().getId(), key));
@@ -207,7 +219,9 @@ final class CleanupFilter extends CleanupRecorder {
         key == null
             ? !isExcessive
                 && write.elements.stream().map(this::hashValue).allMatch(valueHashes::contains)
-            : write.value instanceof Number || valueHashes.contains(valueHash);
+            : write.value instanceof Number
+                || valueHashes.contains(valueHash)
+                || isCopyInCancellation(write);
     if (allowed.isEmpty() || !isAllowed) {
       CompensationFilter filter = step.hostAccess.compensationFilter;
       if (filter != null
@@ -220,7 +234,9 @@ final class CleanupFilter extends CleanupRecorder {
       step.restoreValue(location, write.originalValue);
       return;
     }
+    // A replay of format 3 must withhold what version 0.3.0 did.
     if (isExcessive
+        && !(limits.hasElementChanges && step.isCurrentTime(write.value))
         && !valueHashes.contains(valueHash)
         && location.readValue() instanceof Number number) {
       reportWrite(Outcome.WITHHELD, location, write, excess);

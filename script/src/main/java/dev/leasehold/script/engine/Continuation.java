@@ -10,10 +10,12 @@ import dev.leasehold.script.graal.Values;
 import dev.leasehold.script.graal.ViewTable;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.StringJoiner;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a {@link Handler} that exists only in a JavaScript context. Replay rebuilds it. */
@@ -53,6 +55,17 @@ final class Continuation {
 
   /** Null until a step of the handler has been undone in part. */
   @Nullable Compensations compensations;
+
+  /**
+   * {@code CleanupTracker.getSequence} after the handler's latest rerun of format 3, or -1. That
+   * format does not log what was undone, so the cleanups that were open keep the rules of 0.3.0.
+   */
+  long format3RerunSequence = -1;
+
+  /**
+   * The message of an error whose changes were saved on the assumption that it is handled, or null.
+   */
+  @Nullable String assumedHandledError;
 
   final SavedAmounts savedAmounts = new SavedAmounts();
 
@@ -140,6 +153,15 @@ final class Continuation {
       }
     }
     return roots;
+  }
+
+  /**
+   * Returns the first of the outstanding {@code indexes}. Sleeps are last, as they may be timeouts.
+   */
+  int selectNextOperation(Stream<Integer> indexes) {
+    return indexes
+        .min(Comparator.comparing(index -> requireNonNull(findOperation(index)).isSleep))
+        .orElseThrow();
   }
 
   Operation completeOperation(int index) {

@@ -94,9 +94,23 @@ final class FailedSteps {
           repeatStep(
               step,
               undoing.failure(),
-              undoing.history().withHandledErrors(StepInput.findSummary(step.input)));
+              undoing
+                  .history()
+                  .withHandledErrors(StepInput.findSummary(step.input), !check.hasRecovered()));
     }
     step.recoveryCheck = null;
+  }
+
+  /**
+   * Follows a {@link RecoveryCheck} that has aborted {@code step}, as by exceeding a limit. The
+   * real responses may not do that, so the errors count as handled.
+   */
+  static void abandonRecoveryCheck(Step step) {
+    RunHistory history =
+        step.getSamples()
+            .createHistory(null)
+            .withHandledErrors(StepInput.findSummary(step.input), true);
+    step.rerun = repeatStep(step, requireNonNull(step.failure), history);
   }
 
   /** Returns whether it has undone {@code step}. */
@@ -302,7 +316,9 @@ final class FailedSteps {
       if (step.recoveryCheck == null) {
         step.skipOperation(indexes.remove());
       } else {
-        step.recoveryCheck.completeOperation(indexes.remove(), tracker);
+        int index = continuation.selectNextOperation(indexes.stream());
+        indexes.removeFirstOccurrence(index);
+        step.recoveryCheck.completeOperation(index, tracker);
       }
       step.release.promises.runJobs();
       IntStream.range(nextIndex, continuation.operations.size()).forEach(indexes::add);

@@ -95,7 +95,7 @@ final class InputDispatcher {
             failsReply,
             caughtValues,
             continued == null ? 0 : continued.cleanupDepth(),
-            /* closesIterators= */ rerun.history().runCount() > 0));
+            /* closesIterators= */ !rerun.isFormat3()));
     // The first run has written it.
     step.hostAccess.suppressOutput();
   }

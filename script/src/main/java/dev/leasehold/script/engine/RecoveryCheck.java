@@ -15,6 +15,7 @@ final class RecoveryCheck {
   private final Step step;
   private final Set<Object> errors = Collections.newSetFromMap(new IdentityHashMap<>(2));
   private boolean hasFailed;
+  private boolean hasRecovered;
 
   RecoveryCheck(Step step) {
     this.step = step;
@@ -30,6 +31,8 @@ final class RecoveryCheck {
       if (effect.operationIndex() == operationIndex) {
         if (effect.origin().isCleanup()) {
           step.assumeSuccess(operationIndex);
+        } else {
+          hasRecovered = true;
         }
         return;
       }
@@ -43,15 +46,24 @@ final class RecoveryCheck {
         returned != null
             ? List.of(returned)
             : List.copyOf(step.release.promises.getUnhandledRejections());
-    // An invented response can cause a TypeError that the real one would not.
+    hasRecovered |=
+        promises.stream()
+            .noneMatch(promise -> Promises.isPending(promise) || Promises.isRejected(promise));
+    // An invented response can cause a TypeError or RangeError that the real one would not.
     hasFailed =
         promises.stream()
             .filter(Promises::isRejected)
             .map(Promises::takeOutcome)
-            .anyMatch(
-                reason ->
-                    errors.contains(reason)
-                        || !step.release.failures.formatValue(reason).startsWith("TypeError"));
+            .anyMatch(reason -> errors.contains(reason) || !isInvalidValueError(reason));
+  }
+
+  private boolean isInvalidValueError(Object reason) {
+    String text = step.release.failures.formatValue(reason);
+    return text.startsWith("TypeError") || text.startsWith("RangeError");
+  }
+
+  boolean hasRecovered() {
+    return hasRecovered;
   }
 
   boolean hasFailed() {

@@ -3,7 +3,6 @@ package dev.leasehold.script.engine;
 import static dev.leasehold.script.engine.Compensations.TOLERANCE;
 
 import dev.leasehold.script.replay.ChangeSummary.Message;
-import dev.leasehold.script.replay.ChangeSummary.Origin;
 import dev.leasehold.script.replay.ChangeSummary.Target;
 import dev.leasehold.script.state.AmountVisitor;
 import java.util.ArrayList;
@@ -24,27 +23,10 @@ final class SavedAmounts implements AmountVisitor {
 
   private final List<Entry> entries = new ArrayList<>(0);
 
-  /** If not null, it receives each change that reverses a payment. */
-  private @Nullable CleanupReport refundReport;
-
-  /** Reports the refunds of a handler's last {@code step}. Precedes the visit of its changes. */
-  void reportRefunds(Step step) {
-    refundReport = step.getReport();
-    for (int index = 0; index < step.hostAccess.getNextEffectIndex(); index++) {
-      Message message = step.hostAccess.describeEffect(index).toMessage(Origin.CLEANUP);
-      if (message != null && !step.hostAccess.isDiscarded(index) && namesPayment(message)) {
-        refundReport.addEffect(CleanupReport.Outcome.SAVED, index);
-      }
-    }
-  }
-
   @Override
   public void visitDifference(long nodeId, @Nullable String key, double difference) {
     int index = findIndex(nodeId, key);
     double sum = index < 0 ? 0 : entries.remove(index).sum;
-    if (sum < 0 && difference > 0 && refundReport != null) {
-      refundReport.addTarget(CleanupReport.Outcome.SAVED, new Target(nodeId, key), difference);
-    }
     if (Math.abs(sum + difference) > TOLERANCE && entries.size() < MAX_ENTRY_COUNT) {
       entries.add(new Entry(nodeId, key, sum + difference));
     }

@@ -8,6 +8,7 @@ import dev.leasehold.script.AbandonedStepError;
 import dev.leasehold.script.HandlerKind;
 import dev.leasehold.script.Invocation;
 import dev.leasehold.script.ScriptHost;
+import dev.leasehold.script.StepResult;
 import dev.leasehold.script.graal.Cleanup;
 import dev.leasehold.script.graal.CleanupTracker;
 import dev.leasehold.script.graal.Execution;
@@ -194,7 +195,7 @@ final class Step implements StepTrace.Observer {
         abort("Undoing the failed code of one turn took more than " + MAX_RERUN_COUNT + " reruns");
       }
     } catch (Execution.StoppedError error) {
-      limitExceeded = !isProbe();
+      limitExceeded = !isProbe() && !isInRecoveryCheck();
       abort(error.getMessage());
     } catch (AbandonedStepError error) {
       undone = true;
@@ -229,14 +230,40 @@ final class Step implements StepTrace.Observer {
       continuation.views.endStep();
       release.leave();
     }
+    if (isInRecoveryCheck()) {
+      FailedSteps.abandonRecoveryCheck(this);
+    }
     if (undone && !hostAccess.isReplay() && !isFirstStep() && !needsReplacement()) {
       reportUndoneCleanups();
     }
+    if (continuation.assumedHandledError != null
+        && failure != null
+        && !hadReplied
+        && !isExchangeCallback()
+        && !hostAccess.isReplay()
+        && !needsReplacement()) {
+      reportAssumedRecovery(continuation.assumedHandledError);
+    }
+  }
+
+  /** Reports the saved changes before an error from which the handler may not have recovered. */
+  private void reportAssumedRecovery(String errorMessage) {
+    CleanupReport savedChanges = new CleanupReport(this, tree);
+    savedChanges.addFinding(CleanupReport.Outcome.SAVED, "those before " + errorMessage);
+    unhandledFailure =
+        unhandledFailure != null
+                && StepResult.AMBIGUOUS_CLEANUP_REASON.equals(unhandledFailure.reason())
+            ? CleanupFilter.mergeReport(unhandledFailure, savedChanges.toFailure())
+            : CleanupFilter.mergeReport(savedChanges.toFailure(), unhandledFailure);
   }
 
   /** Returns whether the step is a {@link CancellationProbe}. */
   boolean isProbe() {
     return input instanceof StepInput.Cancel cancel && cancel.needsProbe();
+  }
+
+  private boolean isInRecoveryCheck() {
+    return recoveryCheck != null && continuationSequence != 0;
   }
 
   private boolean isFirstStep() {
@@ -301,7 +328,11 @@ final class Step implements StepTrace.Observer {
     if (hostAccess.tracker != null) {
       hostAccess.tracker.setOrigin(findOrigin(cleanup));
     } else if (isProbe()) {
-      getRecorder().setRecording(cleanup != null && cleanup.isInFinallySetUpBy(startSequence));
+      boolean isInFinally = cleanup != null && cleanup.isInFinallySetUpBy(startSequence);
+      getRecorder().setRecording(isInFinally);
+      if (isInFinally) {
+        getSamples().recordFinallyPosition();
+      }
     }
   }
 
@@ -315,7 +346,10 @@ final class Step implements StepTrace.Observer {
           startSequence, isContinued ? continuationSequence : Long.MAX_VALUE)) {
         return Origin.CLEANUP;
       } else if (!isContinued && cleanup.wasEnteredBy(startSequence)) {
-        return Origin.RESUMED_CLEANUP;
+        // A rerun of format 3 has no Compensations that would identify its cleanups.
+        return cleanup.wasEnteredBy(continuation.format3RerunSequence)
+            ? Origin.CLEANUP
+            : Origin.RESUMED_CLEANUP;
       }
     }
     return isContinued ? Origin.RECOVERY : Origin.ORDINARY;
@@ -450,6 +484,13 @@ final class Step implements StepTrace.Observer {
     return timeMillis;
   }
 
+  /** Returns whether {@code value} is the time that the step has read, and thus no amount. */
+  boolean isCurrentTime(@Nullable Object value) {
+    return timeMillis != null
+        && value instanceof Number number
+        && number.doubleValue() == timeMillis.doubleValue();
+  }
+
   @Override
   public void onSegment(boolean isLateCleanup) {
     if (recorder != null || (isLateCleanup && continuation.hasSuccessfulCall)) {
@@ -516,7 +557,8 @@ final class Step implements StepTrace.Observer {
             StepInput.findFirstRun(input),
             summarizeChanges(),
             StepInput.findResponse(input),
-            Stage.NEEDS_TURN_PROBE);
+            Stage.NEEDS_TURN_PROBE,
+            RunHistory.EMPTY);
     // A probe would pass the limit again.
     return limitExceeded
             && cancel.firstRun() == null
@@ -537,6 +579,12 @@ final class Step implements StepTrace.Observer {
 
   void commit() {
     transaction.commit();
+    if (input instanceof StepInput.Rerun saved && saved.history().isRecoveryAssumed() && !undone) {
+      continuation.assumedHandledError = saved.failure().message();
+    }
+    if (input instanceof StepInput.Rerun saved && saved.isFormat3()) {
+      continuation.format3RerunSequence = release.realm.cleanups.getSequence();
+    }
     if (input instanceof StepInput.Commit && !undone) {
       getExchange().isCommitted = true;
     }
@@ -603,7 +651,7 @@ final class Step implements StepTrace.Observer {
         completeUnwinding();
       } else {
         if (!hostAccess.isReplay()) {
-          release.realm.cleanups.markResumedCleanups();
+          release.realm.cleanups.markResumedCleanups(continuation.format3RerunSequence);
         }
         if (!isExchangeCallback()) {
           takeReply();
@@ -829,9 +877,7 @@ final class Step implements StepTrace.Observer {
   private void recordSavedAmounts() {
     SavedAmounts savedAmounts = continuation.savedAmounts;
     CompensationFilter filter = hostAccess.compensationFilter;
-    if (input instanceof StepInput.Cancel cancel && cancel.stage() == Stage.ASSUMED) {
-      savedAmounts.reportRefunds(this);
-    } else if (isHandlerFinished() && filter == null) {
+    if (isHandlerFinished() && filter == null) {
       return;
     }
     hostAccess.visitBalanceChanges(savedAmounts);
@@ -860,6 +906,11 @@ final class Step implements StepTrace.Observer {
     if (hostAccess.compensationFilter != null && hostAccess.tracker != null) {
       hostAccess.compensationFilter.completeReport(hostAccess.tracker, restoredLocations);
       hasWithheldChange |= hostAccess.compensationFilter.compensations.hasReportedWithheldChange;
+    }
+    if (input instanceof StepInput.Cancel cancel
+        && cancel.stage() == Stage.ASSUMED
+        && hostAccess.tracker != null) {
+      CancellationProbe.reportPossibleRefunds(this, hostAccess.tracker);
     }
     if (result != null && hasWithheldChange) {
       // The result could describe a change that was not saved.

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class StepSamples {
   private static final int SOURCE_COUNT = Source.values().length;
 
+  /** The ID of the root segment, which runs no script code. */
+  private static final long ROOT_SEGMENT_ID = 0;
+
   private final Step step;
   private final int earlierRunCount;
   private final List<Sample> samples;
@@ -33,10 +36,17 @@ final class StepSamples {
   /** The number of values that the step has taken from the generator of {@code Math.random}. */
   private long randomCount;
 
+  /** In a probe, the random position at the entry of its first {@code finally}, or -1. */
+  private long finallyPosition = -1;
+
   StepSamples(Step step) {
     this.step = step;
     RunHistory history =
-        step.input instanceof StepInput.Rerun rerun ? rerun.history() : RunHistory.EMPTY;
+        switch (step.input) {
+          case StepInput.Rerun rerun -> rerun.history();
+          case StepInput.Cancel cancel -> cancel.history();
+          default -> RunHistory.EMPTY;
+        };
     earlierRunCount = history.runCount();
     samples = new ArrayList<>(history.samples());
     randomPositions = new LinkedHashMap<>(history.randomPositions());
@@ -80,7 +90,9 @@ final class StepSamples {
 
   private void alignWithSegment() {
     StepTrace trace = step.release.realm.cleanups.getTrace();
-    if (trace != null) {
+    if (step.input instanceof StepInput.Cancel) {
+      skipRandomValues(randomPositions.getOrDefault(ROOT_SEGMENT_ID, 0L));
+    } else if (trace != null) {
       Long position = randomPositions.putIfAbsent(trace.getSegmentId(), getRandomPosition());
       if (position != null) {
         skipRandomValues(position);
@@ -102,8 +114,22 @@ final class StepSamples {
     nextIndexes[ordinal] = Math.max(nextIndexes[ordinal], (int) position);
   }
 
+  void recordFinallyPosition() {
+    if (finallyPosition < 0) {
+      finallyPosition = getRandomPosition();
+    }
+  }
+
+  /**
+   * Gives a cancellation the values that the {@code finally} blocks of this probe have observed.
+   */
+  RunHistory createProbeHistory() {
+    return new RunHistory(
+        1, samples, Map.of(ROOT_SEGMENT_ID, Math.max(0, finallyPosition)), null, false, false);
+  }
+
   /** Includes this run, which must have ended. */
   RunHistory createHistory(@Nullable ChangeSummary summary) {
-    return new RunHistory(earlierRunCount + 1, samples, randomPositions, summary, false);
+    return new RunHistory(earlierRunCount + 1, samples, randomPositions, summary, false, false);
   }
 }

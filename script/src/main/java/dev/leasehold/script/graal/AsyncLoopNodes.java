@@ -87,7 +87,7 @@ final class AsyncLoopNodes {
       } catch (AbstractTruffleException exception) {
         // No code runs, but an unwinding that was to end at the closing must end here.
         enterClosing(closing, exception);
-        exitClosing(closing, counts);
+        exitClosing(closing, counts, exception);
         throw exception;
       }
     }
@@ -120,11 +120,12 @@ final class AsyncLoopNodes {
     }
   }
 
-  private void exitClosing(Cleanup closing, Cleanup.Counts counts) {
+  private void exitClosing(Cleanup closing, Cleanup.Counts counts, Throwable completion) {
     if (closing.entryStep == 0) {
       counts.openFinallyCount--;
     } else {
-      tracker.exitCleanup(closing, null);
+      // An error that has led to the closing only passes through it.
+      tracker.exitCleanup(closing, closing.hasError ? null : completion);
     }
   }
 
@@ -210,7 +211,7 @@ final class AsyncLoopNodes {
         }
         throw suspension;
       } catch (ControlFlowException | AbstractTruffleException completion) {
-        exitClosing(requireNonNull(counts.getLoopClosings().remove(key)), counts);
+        exitClosing(requireNonNull(counts.getLoopClosings().remove(key)), counts, completion);
         throw completion;
       }
     }

@@ -86,6 +86,9 @@ public final class Cleanup {
   /** The cleanup whose code has led to the entry of this one, or null. */
   @Nullable Cleanup enclosing;
 
+  /** Whether an error has led to it. */
+  boolean hasError;
+
   /** Whether an error has led to it, or an earlier step has set it up. */
   boolean isCompensating;
 

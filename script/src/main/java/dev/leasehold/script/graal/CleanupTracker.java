@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -180,15 +181,20 @@ public final class CleanupTracker {
 
   /**
    * Follows the jobs of a live step. The rest of a cleanup that has awaited is a cleanup too,
-   * unless it was a fallback with a failure of its own.
+   * unless it was a fallback with a failure of its own, or was set up by {@code excludedSequence}.
    */
-  public void markResumedCleanups() {
-    if (trace != null
-        && !resumedCleanups.isEmpty()
-        && resumedCleanups.stream().anyMatch(Cleanup::hasPassedOutcome)) {
+  public void markResumedCleanups(long excludedSequence) {
+    if (trace == null || resumedCleanups.isEmpty()) {
+      return;
+    }
+    Predicate<Cleanup> isSaved =
+        cleanup ->
+            cleanup.exitStep == stepNumber
+                && cleanup.setupSequence > excludedSequence
+                && cleanup.hasPassedOutcome();
+    if (resumedCleanups.stream().anyMatch(isSaved)) {
       hasRunCleanup = true;
-      trace.markResumedCleanups(
-          cleanup -> cleanup.exitStep == stepNumber && cleanup.hasPassedOutcome());
+      trace.markResumedCleanups(isSaved);
     }
   }
 
@@ -343,6 +349,7 @@ public final class CleanupTracker {
   private void beginRunning(Cleanup cleanup, boolean hasError) {
     cleanup.entrySequence = ++sequence;
     cleanup.enclosing = running;
+    cleanup.hasError = hasError;
     cleanup.isCompensating = hasError || cleanup.setupStep != stepNumber;
     setRunningCleanup(cleanup);
     if (hasError

@@ -191,6 +191,7 @@ public final class LogEntryCodec {
         writeInput(output, cancel.response());
       }
       STAGE_CODEC.write(output, cancel.stage());
+      HISTORY_CODEC.write(output, cancel.history());
     } else if (input instanceof StepInput.Plan plan) {
       writeHeader(output, PLAN, plan.operationIndex());
     } else {
@@ -311,14 +312,16 @@ public final class LogEntryCodec {
               readFirstRun(input),
               input.readBoolean() ? SUMMARY_CODEC.read(input) : null,
               input.readBoolean() ? readSimpleInput(input, input.readByte()) : null,
-              STAGE_CODEC.read(input));
+              STAGE_CODEC.read(input),
+              HISTORY_CODEC.read(input));
       case FORMAT_3_CANCEL ->
           new StepInput.Cancel(
               FAILURE_CODEC.read(input),
               readFirstRun(input),
               null,
               null,
-              StepInput.Cancel.Stage.NEEDS_TURN_PROBE);
+              StepInput.Cancel.Stage.NEEDS_TURN_PROBE,
+              RunHistory.EMPTY);
       case COMMIT -> new StepInput.Commit(input.readInt());
       default -> throw new DecodingException("Unknown step input type " + type);
     };

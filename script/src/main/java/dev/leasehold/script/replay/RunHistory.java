@@ -13,19 +13,21 @@ import org.jspecify.annotations.Nullable;
  *     applies, as in format 3
  * @param handlesErrors whether a run has shown that the handler continues after the errors whose
  *     cleanups still await
+ * @param isRecoveryAssumed whether that run has shown neither a recovery nor a failure
  */
 public record RunHistory(
     int runCount,
     List<Sample> samples,
     Map<Long, Long> randomPositions,
     @Nullable ChangeSummary summary,
-    boolean handlesErrors) {
+    boolean handlesErrors,
+    boolean isRecoveryAssumed) {
   /** Also stands for the history that format 3 did not log. */
-  public static final RunHistory EMPTY = new RunHistory(0, List.of(), Map.of(), null, false);
+  public static final RunHistory EMPTY = new RunHistory(0, List.of(), Map.of(), null, false, false);
 
   /** Returns the history of a rerun that undoes only what {@code earlierSummary} describes. */
-  public RunHistory withHandledErrors(@Nullable ChangeSummary earlierSummary) {
-    return new RunHistory(runCount, samples, randomPositions, earlierSummary, true);
+  public RunHistory withHandledErrors(@Nullable ChangeSummary earlierSummary, boolean isAssumed) {
+    return new RunHistory(runCount, samples, randomPositions, earlierSummary, true, isAssumed);
   }
 
   /** A source of values that can differ between two runs with the same input and state. */

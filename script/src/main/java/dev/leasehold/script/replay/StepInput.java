@@ -71,6 +71,10 @@ public sealed interface StepInput {
           newHistory);
     }
 
+    public boolean isFormat3() {
+      return history.runCount() == 0;
+    }
+
     /** Returns whether no script code receives {@code failure}, so that it must be reported. */
     public boolean isForDiscardedError() {
       return continuedError != null && continuedError.cleanupDepth() == ContinuedError.ALL_CLEANUPS;
@@ -106,13 +110,15 @@ public sealed interface StepInput {
    * @param firstRun what those blocks do if the handler continues; see {@code CancellationProbe}
    * @param summary as in a {@link Rerun} if this replaces a step, and otherwise null
    * @param response the {@link Resolve} or {@link Reject} that no saved step has received, or null
+   * @param history of the probe that gave {@code firstRun}
    */
   record Cancel(
       Failure failure,
       @Nullable FirstRun firstRun,
       @Nullable ChangeSummary summary,
       @Nullable StepInput response,
-      Stage stage)
+      Stage stage,
+      RunHistory history)
       implements StepInput {
     /** What is known about the changes of the open {@code finally} blocks. */
     public enum Stage {
@@ -129,11 +135,15 @@ public sealed interface StepInput {
     }
 
     public Cancel(Failure failure, @Nullable StepInput response) {
-      this(failure, null, null, response, Stage.NEEDS_TURN_PROBE);
+      this(failure, null, null, response, Stage.NEEDS_TURN_PROBE, RunHistory.EMPTY);
     }
 
     public Cancel withStage(Stage newStage, @Nullable FirstRun newFirstRun) {
-      return new Cancel(failure, newFirstRun, summary, response, newStage);
+      return new Cancel(failure, newFirstRun, summary, response, newStage, history);
+    }
+
+    public Cancel withHistory(RunHistory newHistory) {
+      return new Cancel(failure, firstRun, summary, response, stage, newHistory);
     }
 
     public boolean needsProbe() {

@@ -8,5 +8,5 @@ public interface AmountVisitor {
   void visitDifference(long nodeId, @Nullable String key, double difference);
 
   /** Precedes the differences of a new container from the one that it has replaced. */
-  void visitCopy(long originalId, long copyId);
+  default void visitCopy(long originalId, long copyId) {}
 }

@@ -219,19 +219,23 @@ export function decodeThrownValue(text, functions) {
 
 /**
  * Stands for the unknown result of a successful call. It is truthy, and so are its properties up to `depth`,
- * except `error`.
+ * except `error`. As an array it has one element. The methods of arrays and strings return `true`.
  * @returns {unknown}
  */
-export function createAssumedResult(depth = 3) {
+export function createAssumedResult(depth = 3, isMethod = false, usage = { callCount: 0 }) {
   if (depth === 0) return true;
-  return new Proxy(
-    {},
-    {
-      get(_, key) {
-        if (key === Symbol.toPrimitive) return () => 1;
-        if (key === Symbol.iterator) return () => [createAssumedResult(depth - 1)].values();
-        return typeof key === "symbol" || key === "error" ? undefined : createAssumedResult(depth - 1);
-      },
+  return new Proxy(isMethod ? () => {} : {}, {
+    get(_, key) {
+      if (key === Symbol.toPrimitive) return () => 1;
+      if (key === Symbol.iterator) return () => [createAssumedResult(depth - 1, false, usage)].values();
+      if (typeof key === "symbol" || key === "error" || Number(key) > 0) return undefined;
+      const namesMethod = key !== "length" && (key in Array.prototype || key in String.prototype);
+      return createAssumedResult(depth - 1, namesMethod, usage);
     },
-  );
+    apply() {
+      // A loop that removes elements would never end.
+      if (++usage.callCount > 1000) throw new TypeError("An assumed result received over 1000 method calls");
+      return true;
+    },
+  });
 }

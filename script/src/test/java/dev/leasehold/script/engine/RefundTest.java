@@ -91,6 +91,9 @@ class RefundTest {
     "recoverWithMethodOfResponse, 150",
     "recoverAndFailInLaterTurn, 150",
     "recoverInFirstTurn, 150",
+    "refuseAfterMethodOfResponse, 100",
+    "recoverWithMintOfResponse, 153",
+    "recoverWithScanOfResponse, 150",
     "failBranchesInOneTurn, 100",
     "timeOutAfterLosingRace, 101",
     "settleBranchesAfterFailure, 200"
@@ -270,6 +273,7 @@ class RefundTest {
     "payAfterUntrackedChange, 120",
     "refundAroundLoopWhoseGeneratorChanges, 100",
     "refundInIteratorReturn, 100",
+    "refuseInIteratorReturn, 100",
     "refundInIteratorReturnAfterBreak, 100"
   })
   void savesOnlyRefundOfSavedPayment(String name, String expectedTotal) {
@@ -293,6 +297,74 @@ class RefundTest {
     String changes = new String(object.unhandledFailures.getLast().details(), UTF_8);
     assertThat(object.run(HandlerKind.WITHHELD_CHANGES, "changes", changes).failure().reason())
         .isEqualTo("state_changed");
+  }
+
+  @Test
+  void keepsChangesIfFallbackPrecedesItsTimeout() {
+    TestObject object = new TestObject(release, mode);
+    object.start(HandlerKind.METHOD, "runCase", formatArguments("recoverBeforeTimeout", "balance"));
+    object.completeOperation(0);
+    object.completeOperation(0);
+    assertThat(object.completeOperation(1).result()).isNotNull();
+    assertThat(object.call("getTotal")).isEqualTo("150");
+  }
+
+  @Test
+  void keepsChangesIfOnlyAssumedResponseExceedsLimit() {
+    assertThat(runCase("recoverWithRecursionOnResponse", "balance").call("getTotal"))
+        .isEqualTo("150");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Changes are undone if a catch recovers only for a specific value of a response",
+      withExceptions = AssertionError.class)
+  void keepsChangesIfRecoveryDependsOnValueOfResponse() {
+    assertThat(runCase("recoverIfStatusMatches", "balance").call("getTotal")).isEqualTo("150");
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({"throwTypeErrorInCallback", "refuseAfterEarlierOperation"})
+  void reportsFailureAfterAssumedRecovery(String name) {
+    assertThat(runCase(name, "balance").listAmbiguousCleanups())
+        .singleElement()
+        .asString()
+        .contains("saved: those before TypeError");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Changes stay, and are only reported, if a catch fails with a TypeError of its own",
+      withExceptions = AssertionError.class)
+  void undoesChangesIfCallbackThrowsTypeError() {
+    assertThat(runCase("throwTypeErrorInCallback", "balance").call("getTotal")).isEqualTo("100");
+  }
+
+  @Test
+  void savesCurrentTimeAfterUndoneTurn() {
+    assertThat(runCase("assignTimeAfterRefusal", "property").unhandledFailures).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "After an undone turn, a number computed from the time counts as an amount",
+      withExceptions = AssertionError.class)
+  void savesDeadlineAfterUndoneTurn() {
+    assertThat(runCase("assignDeadlineAfterRefusal", "property").unhandledFailures).isEmpty();
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({"unlockWithRandomId", "unlockWithVersion"})
+  void sendsUnconditionalMessageOfCancelledHandler(String name) {
+    assertThat(cancelCase(name, "balance").host.effects)
+        .anyMatch(effect -> effect.contains("unlock"));
+  }
+
+  @Test
+  void savesUnconditionalCopyOfCancelledHandler() {
+    TestObject object = cancelCase("unlockInCopy", "balance");
+    assertThat(object.getState()).contains("{'gold':0,'isLocked':false}");
+    assertThat(object.unhandledFailures).isEmpty();
   }
 
   private TestObject cancelCase(String name, String account) {
@@ -319,7 +391,7 @@ class RefundTest {
       assertThat(object.listAmbiguousCleanups())
           .singleElement()
           .asString()
-          .contains("withheld")
+          .containsPattern("withheld: (mint gold 30|state[.a-z]+ \\+= 30|state.text = \"0\")")
           .doesNotContain("level");
       String changes = new String(object.unhandledFailures.getFirst().details(), UTF_8);
       object.run(HandlerKind.WITHHELD_CHANGES, "changes", changes);
@@ -345,6 +417,10 @@ class RefundTest {
   @ParameterizedTest(name = "{0}")
   @CsvSource({
     "refundUnlessStatus, 30",
+    "returnItemUnlessStatus, state.purse",
+    "returnKeyUnlessStatus, state.purse.gold",
+    "sendUnlessStatus, bank/1",
+    "refundPrepaidUnlessStatus, 30",
     "refundUnlessSecondCall, 30",
     "sendUnlessSecondCall, bank/1"
   })

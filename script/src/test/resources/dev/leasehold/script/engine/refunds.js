@@ -82,6 +82,26 @@ async function refundUnless(ctx, add, deliver) {
     if (!isDone) add(30);
   }
 }
+/** Releases a lock through a message with the result of `createArguments`. */
+const unlockByMessage = (ctx, createArguments) =>
+  wait(ctx)
+    .then(() => Math.random())
+    .finally(() => ctx.send("lock/1", "unlock", createArguments()));
+/** Assigns the result of `getValue` in the second turn of a cleanup, and recovers. */
+async function assignAfterRefusal(ctx, add, getValue) {
+  let isPaid = false;
+  try {
+    await wait(ctx);
+    add(50);
+    isPaid = true;
+    refuse("no");
+  } catch {
+    await wait(ctx);
+    ctx.state.valueInCleanup = getValue();
+  }
+  ctx.state.valueAfterCleanup = getValue();
+  return isPaid;
+}
 function rethrowError(error) {
   throw error;
 }
@@ -560,6 +580,59 @@ const CASES = {
   refundUnlessStatus: (ctx, add) => refundUnless(ctx, add, async () => (await wait(ctx)) === "delivered"),
   refundUnlessSecondCall: (ctx, add) => refundUnless(ctx, add, () => wait(ctx).then(() => wait(ctx))),
   sendUnlessSecondCall: (ctx) => CASES.refundUnlessSecondCall(ctx, (amount) => ctx.send("bank/1", "add", { amount })),
+  returnItemUnlessStatus: (ctx) =>
+    CASES.refundUnlessStatus(ctx, (amount) => (amount < 0 ? delete ctx.state.purse : (ctx.state.purse = { gold: 0 }))),
+  returnKeyUnlessStatus: (ctx) =>
+    CASES.refundUnlessStatus(ctx, (amount) => (amount < 0 ? delete ctx.state.purse.gold : (ctx.state.purse.gold = 1))),
+  sendUnlessStatus: (ctx) => CASES.refundUnlessStatus(ctx, (amount) => ctx.send("bank/1", "add", { amount })),
+  refundPrepaidUnlessStatus: (ctx, add) => CASES.refundUnlessStatus(ctx, (amount) => amount > 0 && add(amount)),
+  unlockWithRandomId: (ctx) => unlockByMessage(ctx, () => ({ id: Math.random() })),
+  unlockWithVersion: (ctx) => unlockByMessage(ctx, () => ({ version: ctx.version })),
+  unlockInCopy(ctx) {
+    ctx.state.purse.isLocked = true;
+    return wait(ctx)
+      .then(() => (ctx.state.purse.gold += 1))
+      .finally(() => (ctx.state.purse = { ...ctx.state.purse, isLocked: false }));
+  },
+  recoverBeforeTimeout: (ctx, add) =>
+    lootAndThrow(ctx, add).catch(() => Promise.race([sleep(ctx).then(() => refuse("timeout")), wait(ctx)])),
+  recoverWithMintOfResponse: (ctx, add) =>
+    lootAndThrow(ctx, add).catch(async () =>
+      ctx.balances.mint("gold", (await ctx.call("echo/1", "echo", { count: 3 })).count),
+    ),
+  recoverWithScanOfResponse: (ctx, add) =>
+    lootAndThrow(ctx, add).catch(async (error) => {
+      const { slots } = await ctx.call("echo/1", "echo", { slots: ["sword"] });
+      for (let index = 0; slots[index]; index++) if (index > 1000) throw error;
+    }),
+  recoverWithRecursionOnResponse: (ctx, add) =>
+    lootAndThrow(ctx, add).catch(async () => {
+      const { count } = await ctx.call("echo/1", "echo", { count: 3 });
+      const countFrom = (index) => (index === count ? 0 : countFrom(index + 1) + 1);
+      return countFrom(0);
+    }),
+  recoverIfStatusMatches: (ctx, add) =>
+    lootAndThrow(ctx, add).catch(async (error) => {
+      if ((await ctx.call("echo/1", "echo", { status: "ok" })).status !== "ok") throw error;
+    }),
+  refuseAfterMethodOfResponse: (ctx, add) =>
+    lootAndThrow(ctx, add).catch(async () =>
+      refuse("no", (await ctx.call("echo/1", "echo", { name: "a" })).name.trim()),
+    ),
+  throwTypeErrorInCallback: (ctx, add) => lootAndThrow(ctx, add).catch((error) => error.details.reason),
+  refuseAfterEarlierOperation(ctx, add) {
+    const response = wait(ctx);
+    const cooldown = sleep(ctx);
+    return response
+      .then(() => add(50).quest)
+      .finally(() => cooldown)
+      .catch(() => refuse("no"));
+  },
+  async refuseInIteratorReturn(ctx, add) {
+    for await (const value of createIterable(ctx, () => claimAndRefuse(ctx, add))) if (value) break;
+  },
+  assignTimeAfterRefusal: (ctx, add) => assignAfterRefusal(ctx, add, Date.now),
+  assignDeadlineAfterRefusal: (ctx, add) => assignAfterRefusal(ctx, add, () => Date.now() + 5),
   refundUnlessSlept: (ctx, add) => refundUnless(ctx, add, () => sleep(ctx).then(() => true)),
   refundUnlessExchanged: (ctx, add) => refundUnless(ctx, add, () => ctx.exchange(() => ({}))),
   releaseAfterUndoneIncrease: (ctx, add) => runCounted(ctx, () => wait(ctx).then(() => refuse("no", add(1)))),

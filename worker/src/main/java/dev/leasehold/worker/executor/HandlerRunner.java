@@ -26,9 +26,6 @@ import org.jspecify.annotations.Nullable;
 final class HandlerRunner {
   static final byte[] NO_ARGUMENTS = {};
 
-  /** The reason in the dead letter of a handler that has replied, and so must not be retried. */
-  private static final String UNHANDLED_REASON = "unhandled_rejection";
-
   /** One exchange's hooks may stall the executor as long as a step that is ended by force. */
   private static final int HOOK_LIMIT_FACTOR = OverrunBudget.ABANDONMENT_TOKEN_COUNT;
 
@@ -560,13 +557,6 @@ final class HandlerRunner {
     }
   }
 
-  /** Returns whether a dead letter with {@code failure} holds no message that could be retried. */
-  static boolean isReportOnly(Failure failure) {
-    return failure.code() == ErrorCode.SCRIPT_ERROR
-        && (UNHANDLED_REASON.equals(failure.reason())
-            || StepResult.AMBIGUOUS_CLEANUP_REASON.equals(failure.reason()));
-  }
-
   private void reportUnhandledFailure(HandlerContext handler, Failure failure) {
     boolean isQuery =
         handler.replyAddress() instanceof ReplyAddress.UnloggedQuery
@@ -582,7 +572,7 @@ final class HandlerRunner {
               : new Failure(
                   ErrorCode.SCRIPT_ERROR,
                   "Unhandled after the handler had returned: " + failure.message(),
-                  UNHANDLED_REASON,
+                  DeadLetterContent.UNHANDLED_REJECTION_REASON,
                   failure.details()),
           /* isHook= */ false);
     }

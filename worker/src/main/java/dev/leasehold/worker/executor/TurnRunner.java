@@ -580,7 +580,7 @@ final class TurnRunner {
               null,
               letter.callId());
       case ObjectRequest.RetryDeadLetter(DeadLetterContent letter)
-          when HandlerRunner.isReportOnly(letter.failure()) ->
+          when DeadLetterContent.isReportOnly(letter.failure()) ->
           turn.replyToRead(
               input.deliveryId(),
               RequestFailures.createRefusal(

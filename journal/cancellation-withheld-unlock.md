@@ -1,0 +1,16 @@
+# A cancelled handler's unconditional `finally` was withheld
+
+Found by a model testing [the fix of refunds after a cancellation](refund-after-cancellation.md).
+
+**Symptom.** A lock stayed set after `handlers cancel`, and a dead letter listed its release as withheld.
+
+| The `finally` | Cause | Fix |
+|---|---|---|
+| Sent `Math.random()` or `ctx.version` | The probe had observed other values | The cancellation's input holds the probe's samples, and its random position at the first `finally` |
+| Ran `job = { ...job, isBusy: false }` | The probe's `try` block had changed another key | A container that both runs replace is saved, and its changes are [reported](cancelled-refund-unreported.md) |
+
+**Cost.** A conditional refund inside such a copy is saved and reported, not withheld.
+
+**Still open.** After a turn with invalid state, the tester saw a `splice(indexOf(id), 1)` withheld, with a dead letter.
+
+**Tests.** `RefundTest`: `sendsUnconditionalMessageOfCancelledHandler` and `savesUnconditionalCopyOfCancelledHandler`.
