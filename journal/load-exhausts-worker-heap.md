@@ -16,7 +16,7 @@ After a restart it exited with `OutOfMemoryError`.
 | The timer wheel kept a discarded object's state for 5 s, beside its reloaded one | The state is dropped at once |
 
 A log's length does not tell how much heap its state needs. So a large load also measures the heap before it reads the log, and after each MiB that
-it decodes (`HeapGuard`). If reachable data would pass 70%, the worker releases its idle objects and gives the lease back, and the shard places
+it decodes (`HeapGuard`). If reachable data would pass 85%, the worker releases its idle objects and gives the lease back, and the shard places
 the object again. A quarantine was rejected, because another worker may have room.
 
 **Cost.** Large objects fail over one after another. Deltas beyond a 512th of the heap are parsed twice. An object of over a 16th of the heap

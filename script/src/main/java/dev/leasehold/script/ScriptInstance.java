@@ -40,6 +40,9 @@ public interface ScriptInstance {
     return new LoggedInstance(objectId, sections, guard);
   }
 
+  /** Call it before dropping an instance, which its handlers' release would otherwise retain. */
+  void detachFromRelease();
+
   /** Decodes as much of the state as needs no engine, which the first use would otherwise do. */
   void decodeState();
 

@@ -77,7 +77,8 @@ public final class WorkerNode implements AutoCloseable {
   private final List<RunningExecutor> executors = new CopyOnWriteArrayList<>();
 
   private final WorkerMemory memory =
-      new WorkerMemory(HeapUsage.MAX_BYTES, HeapUsage::getRetainedBytes, HeapUsage::isNearlyFull);
+      new WorkerMemory(
+          HeapUsage.MAX_BYTES, HeapUsage::getRetainedBytes, HeapUsage::isTooFullToLoad);
 
   // Guarded by this.
   private int startedExecutorCount;

@@ -28,7 +28,7 @@ abstract class HandlerTable {
 
   /**
    * The most recently suspended handlers of a release. When an index is reused, its handler moves
-   * into its owner's table, so a discarded object is not retained for long.
+   * into its owner's table.
    */
   static final class Ring {
     static final int CAPACITY = 4096;
@@ -59,6 +59,13 @@ abstract class HandlerTable {
         owner.getOthers().putAndMoveToFirst(handler.id, handler);
         owner.leaveRing();
       }
+    }
+  }
+
+  /** Removes the reference by which a release keeps this object, and so its state, reachable. */
+  public final void detachFromRelease() {
+    if (ringIndex >= 0) {
+      requireNonNull(ring).evictHandler(ringIndex);
     }
   }
 

@@ -12,6 +12,10 @@ public final class HeapUsage {
   private static final long NEARLY_FULL_BYTES = MAX_BYTES / 10 * 7;
   private static final long COLLECTION_THRESHOLD_BYTES = MAX_BYTES / 10 * 8;
 
+  // A load holds its log beside the state for a short time, and has no alternative that needs less.
+  private static final long LOAD_LIMIT_BYTES = MAX_BYTES / 100 * 85;
+  private static final long LOAD_COLLECTION_THRESHOLD_BYTES = MAX_BYTES / 10 * 9;
+
   private static final com.sun.management.ThreadMXBean THREADS =
       (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
 
@@ -52,25 +56,33 @@ public final class HeapUsage {
    * @param suspectBytes recent allocations, which may be reachable although no collection has seen
    *     them
    */
-  public static boolean isNearlyFull(long suspectBytes) {
-    return isNearlyFull(suspectBytes, 0);
+  public static synchronized boolean isNearlyFull(long suspectBytes) {
+    return mayExceed(COLLECTION_THRESHOLD_BYTES, Math.min(suspectBytes, MAX_BYTES / 4))
+        && isReachableAbove(NEARLY_FULL_BYTES);
   }
 
-  /** Like {@link #isNearlyFull(long)}, after a further allocation of {@code addedBytes}. */
-  public static synchronized boolean isNearlyFull(long suspectBytes, long addedBytes) {
+  /**
+   * Like {@link #isNearlyFull}, but returns whether reachable objects take 85% of the heap after a
+   * load has allocated another {@code addedBytes}.
+   */
+  public static synchronized boolean isTooFullToLoad(long suspectBytes, long addedBytes) {
+    return mayExceed(LOAD_COLLECTION_THRESHOLD_BYTES - addedBytes, suspectBytes)
+        && isReachableAbove(LOAD_LIMIT_BYTES - addedBytes);
+  }
+
+  private static boolean mayExceed(long thresholdBytes, long suspectBytes) {
     long usedBytes = Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
-    if (usedBytes + addedBytes <= COLLECTION_THRESHOLD_BYTES
-        || getRetainedBytes() + Math.min(suspectBytes, MAX_BYTES / 4) + addedBytes
-            <= COLLECTION_THRESHOLD_BYTES) {
-      return false;
-    }
+    return usedBytes > thresholdBytes && getRetainedBytes() + suspectBytes > thresholdBytes;
+  }
+
+  private static synchronized boolean isReachableAbove(long limitBytes) {
     long startNanos = System.nanoTime();
-    if (addedBytes + (startNanos - fullUntilNanos < 0 ? reachableBytes : 0) > NEARLY_FULL_BYTES) {
+    if ((startNanos - fullUntilNanos < 0 ? reachableBytes : 0) > limitBytes) {
       return true;
     }
     System.gc();
     reachableBytes = getRetainedBytes();
-    boolean isFull = reachableBytes + addedBytes > NEARLY_FULL_BYTES;
+    boolean isFull = reachableBytes > limitBytes;
     fullUntilNanos =
         startNanos + (isFull ? RESULT_LIFETIME_FACTOR * (System.nanoTime() - startNanos) : 0);
     return isFull;

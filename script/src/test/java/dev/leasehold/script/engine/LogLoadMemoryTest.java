@@ -7,6 +7,7 @@ import dev.leasehold.protocol.codec.Segments;
 import dev.leasehold.script.HeapGuard;
 import dev.leasehold.script.ScriptInstance;
 import dev.leasehold.script.limits.HeapUsage;
+import java.lang.ref.Reference;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -26,6 +27,9 @@ class LogLoadMemoryTest {
             ctx.state.rows = Array.from({ length: 20000 }, () => ({ cells: [] }));
             ctx.state.held = createHeld();
           },
+          replaceText(ctx) {
+            ctx.state.rows = Array.from({ length: 100 }, () => "x".repeat(10400));
+          },
           async hold(ctx) {
             const [object, array, map, bytes] = ctx.state.held;
             for (let index = 0; index < 2; index++) {
@@ -44,6 +48,13 @@ class LogLoadMemoryTest {
       });
       """;
 
+  private static final HeapGuard GUARD =
+      (allocatedBytes, neededBytes) -> {
+        if (HeapUsage.isTooFullToLoad(allocatedBytes, neededBytes)) {
+          throw new HeapGuard.FullHeapException();
+        }
+      };
+
   @Test
   void loadKeepsOnlyRemovedNodesThatHandlersUse(@TempDir Path directory) throws Exception {
     MemoryBombTest.runInSmallHeap(ReplacedStateLoader.class, 128, directory);
@@ -52,6 +63,38 @@ class LogLoadMemoryTest {
   @Test
   void guardEndsDecodingBeforeTheHeapIsExhausted(@TempDir Path directory) throws Exception {
     MemoryBombTest.runInSmallHeap(RepeatedLoader.class, 128, directory);
+  }
+
+  @Test
+  void guardAdmitsLoadThatNeedsFourFifthsOfTheHeap(@TempDir Path directory) throws Exception {
+    MemoryBombTest.runInSmallHeap(LongLogLoader.class, 256, directory);
+  }
+
+  /** The largest state with the longest log that a sleeping handler retains needs that share. */
+  static final class LongLogLoader {
+    private LongLogLoader() {}
+
+    public static void main(String[] arguments) {
+      TestObject object = new TestObject(TestObject.compile(SOURCE), ReloadMode.NEVER);
+      object.start("hold");
+      for (int index = 0; index < 60; index++) {
+        object.call("replaceText");
+      }
+      System.gc();
+      // The load copies the sections. The padding stands for a large state.
+      long usedBytes =
+          HeapUsage.getRetainedBytes()
+              + object.sections.stream().mapToLong(section -> section.length).sum();
+      byte[][] padding =
+          new byte[(int) ((HeapUsage.MAX_BYTES / 100 * 79 - usedBytes) >> 12)][1 << 12];
+
+      try {
+        object.instance = ScriptInstance.load("test/1", object.sections, GUARD);
+        assertThat(object.completeOperation(0).failure()).isNull();
+      } finally {
+        Reference.reachabilityFence(padding);
+      }
+    }
   }
 
   static final class ReplacedStateLoader {
@@ -86,17 +129,11 @@ class LogLoadMemoryTest {
     public static void main(String[] arguments) {
       TestObject object = new TestObject(TestObject.compile(SOURCE), ReloadMode.NEVER);
       object.call("replace");
-      HeapGuard guard =
-          (allocatedBytes, neededBytes) -> {
-            if (HeapUsage.isNearlyFull(allocatedBytes, neededBytes)) {
-              throw new HeapGuard.FullHeapException();
-            }
-          };
       List<ScriptInstance> copies = new ArrayList<>();
       assertThatThrownBy(
               () -> {
                 while (true) {
-                  copies.add(ScriptInstance.load("test/1", object.sections, guard));
+                  copies.add(ScriptInstance.load("test/1", object.sections, GUARD));
                   copies.getLast().decodeState();
                 }
               })

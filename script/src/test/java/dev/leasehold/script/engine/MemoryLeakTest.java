@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.script.HandlerKind;
 import dev.leasehold.script.ScriptEngine;
+import dev.leasehold.script.ScriptInstance;
 import dev.leasehold.script.ScriptLimits;
 import dev.leasehold.script.state.ArrayNode;
 import dev.leasehold.script.state.ObjectNode;
@@ -48,6 +49,19 @@ class MemoryLeakTest {
       references.forEach(MemoryLeakTest::waitUntilCollected);
       assertThat(object.call("runNewCode")).isEqualTo("2");
     }
+  }
+
+  @Test
+  void freesDiscardedInstanceWithSuspendedHandler() {
+    TestObject object =
+        new TestObject(TestObject.compile(SOURCE.formatted("run")), ReloadMode.NEVER);
+    object.start("run");
+    var discarded = new WeakReference<>(object.instance);
+    object.instance.detachFromRelease();
+    object.instance = ScriptInstance.load("test/1", object.sections);
+
+    waitUntilCollected(discarded);
+    assertThat(object.instance.getHandlerCount()).isEqualTo(1);
   }
 
   @Test

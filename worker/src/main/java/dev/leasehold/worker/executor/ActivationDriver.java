@@ -403,6 +403,8 @@ final class ActivationDriver implements Scheduler.Tasks {
 
   boolean canReleaseAsIdle(Activation activation) {
     return activation.isLoaded()
+        // The next activation would begin the snapshot again, after these chunks.
+        && !activation.getLog().hasSnapshotChunk()
         && !CrashLoopDetector.isProbing(activation)
         && getIdleDelayMillis(activation) != TimerWheel.NEVER;
   }

@@ -143,6 +143,9 @@ final class ActivationTable {
     if (activation.isDiscarded()) {
       return;
     }
+    if (activation.isLoaded()) {
+      activation.getScript().detachFromRelease();
+    }
     activation.discard();
     activations.remove(activation.objectId);
     activation.mailbox.clear(admission::countRemoved);

@@ -1,0 +1,14 @@
+# The limit on loads declined an object within the limits
+
+**Found by** a model testing the [budget of loads](load-exhausts-worker-heap.md). An object of 85 MB with large writes and a sleeping handler stopped answering
+on a worker with 512 MiB, which declined each reload for its handler snapshot.
+
+**Cause.** A load holds the log beside the state. With the log that a handler retains, that needed over 72% of the heap, and loads had the limit of scripts, 70%.
+A release also kept a discarded object reachable through its oldest suspended handler, so a reload could have the old state beside it.
+
+**Fix.** A load may fill 85% of the heap, and a discarded object is removed from its release's ring of handlers.
+Freeing the log during the replay was rejected, because a replay that diverges begins again in another mode.
+
+**Cost.** Other turns have less free heap during such a load. A load that needs between 85 and 100% can still be declined, although 0.3.0 attempted it.
+
+**Tests.** `LogLoadMemoryTest` and `MemoryLeakTest`.
