@@ -7,7 +7,7 @@
 **Cause.** The CPU limit applied to each run of a hook, and one turn runs them for all legs.
 
 **Fix.** The runs for one request share four times the CPU limit, with the usual allowance for warm-up. Passing that refuses the exchange and counts
-as four overruns. Spreading the runs over turns would need a lock, because each leg sees the provisional effects of the earlier ones.
+as four overruns of its player, or else as one of the object. Spreading the runs over turns would need a lock, because each leg sees the provisional effects of the earlier ones.
 
 **Cost.** An exchange whose hooks need over 4 s on one object is refused. From its second hook on, a request reads the thread's CPU time.
 

@@ -86,7 +86,7 @@ public interface ExchangeHost {
    * failure if the limit has been passed, which is an overrun of the hook passed to it, and
    * otherwise null.
    */
-  Function<Hook, @Nullable Failure> startHookLimit();
+  Function<Hook, @Nullable Failure> startHookLimit(@Nullable String player);
 
   /** Returns why earlier overruns keep {@code hook} from running for {@code player}, or null. */
   @Nullable Failure checkHookBudget(Hook hook, @Nullable String player);

@@ -192,7 +192,7 @@ final class HookChecker {
     if (cpuLimit != null) {
       return cpuLimit.apply(checkingHook);
     }
-    cpuLimit = hasRunHook ? host.startHookLimit() : null;
+    cpuLimit = hasRunHook ? host.startHookLimit(request.player()) : null;
     hasRunHook = true;
     return null;
   }

@@ -194,7 +194,7 @@ final class TestWorld {
     }
 
     @Override
-    public Function<Hook, Failure> startHookLimit() {
+    public Function<Hook, Failure> startHookLimit(String player) {
       return _ -> null;
     }
 

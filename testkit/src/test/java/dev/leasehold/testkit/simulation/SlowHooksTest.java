@@ -67,8 +67,8 @@ class SlowHooksTest {
 
       assertThat(depositGold(cluster, 1, 10_000)).contains("hooks for one exchange");
 
-      depositGold(cluster, 30_000, 1);
-      assertThat(depositGold(cluster, 30_000, 1)).contains("canReceive of vault/a rejected");
+      assertThat(depositGold(cluster, 30_000, 1)).isEqualTo("ok");
+      assertThat(depositGold(cluster, 30_000, 1)).contains("returned false");
     }
   }
 

@@ -18,7 +18,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Gives the exchange agent of the current turn's object access to its scripts and messages. */
@@ -146,12 +145,9 @@ final class ExchangeBridge implements ExchangeHost {
   }
 
   @Override
-  public Function<Hook, @Nullable Failure> startHookLimit() {
-    Supplier<@Nullable Failure> limit = handlers.startHookLimit();
-    return hook -> {
-      turn.chargeTo(findHook(hook));
-      return limit.get();
-    };
+  public Function<Hook, @Nullable Failure> startHookLimit(@Nullable String player) {
+    var limit = handlers.startHookLimit(player);
+    return hook -> limit.apply(findHook(hook));
   }
 
   @Override

@@ -19,7 +19,7 @@ import dev.leasehold.script.SuspendedHandler;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Starts and resumes handlers in the current turn, and routes each handler's reply. */
@@ -186,14 +186,19 @@ final class HandlerRunner {
             .limitExceeded());
   }
 
-  /** Limits the hook runs that follow. Passing the limit is an overrun of the latest one. */
-  Supplier<@Nullable Failure> startHookLimit() {
+  /** Limits the hook runs that follow. Passing the limit is an overrun of the given hook. */
+  Function<@Nullable MethodBinding, @Nullable Failure> startHookLimit(@Nullable String player) {
     BooleanSupplier isExceeded = context.engine().startCpuLimit(HOOK_LIMIT_FACTOR);
-    return () -> {
+    return hook -> {
       if (!isExceeded.getAsBoolean()) {
         return null;
       }
-      chargeOverrun(HOOK_LIMIT_FACTOR);
+      if (hook != null) {
+        // Without a player, more tokens would stop every exchange of the object for minutes.
+        int tokenCount = player == null ? 1 : HOOK_LIMIT_FACTOR;
+        hook.overruns.chargeOverrun(
+            turn.getActivation().objectId, player, tokenCount, context.getLoop().getNanoTime());
+      }
       return Failure.createScriptError(
           "The hooks for one exchange exceeded %d times the CPU limit of a turn; use fewer legs"
               .formatted(HOOK_LIMIT_FACTOR));
