@@ -30,6 +30,9 @@ public record TurnRecord(
     List<CallReply> replies,
     List<byte[]> events,
     byte @Nullable [] deadLetter) {
+  /** The time of a connected session's timer: the highest time of a JavaScript date. */
+  public static final long NEVER_MILLIS = 8_640_000_000_000_000L;
+
   public static final Codec<TurnRecord> CODEC = Codec.of(TurnRecord.class);
 
   /**

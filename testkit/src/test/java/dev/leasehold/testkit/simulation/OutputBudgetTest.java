@@ -1,5 +1,6 @@
 package dev.leasehold.testkit.simulation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.object.log.ObjectLog;
@@ -8,6 +9,7 @@ import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ObjectRequest;
 import dev.leasehold.protocol.shard.CallKey;
 import dev.leasehold.protocol.shard.GatewayMessage;
+import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.ObjectImage;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
@@ -93,6 +95,30 @@ class OutputBudgetTest extends ScriptedClusterTestBase {
     assertThat(callMethod("box/1", method, "['box/1']")).contains("heaps allow 1000000");
     callMethod("box/1", "receive", "{}");
     assertThat(callMethod("box/1", "getCount", "{}")).isEqualTo("1");
+  }
+
+  @Test
+  void editFailsIfTheHeapsOfTheStoreCannotTakeIt() {
+    cluster.shards.getFirst().maxEntryBytes = 1_000_000;
+    cluster.shards.getFirst().deposeLeader(1);
+    cluster.runFor(Duration.ofSeconds(1));
+    var reply = (ObjectReply.Success) cluster.waitFor(submitCall("box/1", "receive", "{}"));
+    byte[] state = ("{\"text\":\"" + "x".repeat(1_000_000) + "\"}").getBytes(UTF_8);
+    var edit = new ObjectRequest.Edit(reply.version(), state);
+    assertThat(awaitOutcome(cluster.submitRequest("box/1", GatewayMessage.CallMode.WRITE, edit)))
+        .contains("heaps allow 1000000");
+    assertThat(callMethod("box/1", "getCount", "{}")).isEqualTo("1");
+  }
+
+  @Test
+  void importFailsIfTheHeapsOfTheStoreCannotTakeAnObject() {
+    cluster.shards.getFirst().maxEntryBytes = 1_000_000;
+    var object =
+        new ShardRequest.ImportedObject("box/1", ObjectFlags.EXISTS, 0, 0, new byte[1_000_001]);
+    assertThat(cluster.sendRequest(0, new ShardRequest.ImportObjects(List.of(object))))
+        .isInstanceOfSatisfying(
+            ShardResponse.Failure.class,
+            failure -> assertThat(failure.message()).contains("box/1", "heaps allow 1000000"));
   }
 
   @Test

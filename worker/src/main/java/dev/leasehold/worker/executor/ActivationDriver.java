@@ -260,6 +260,7 @@ final class ActivationDriver implements Scheduler.Tasks {
   private void loadActivation(Activation activation) {
     activation.registration.getActivations().loadActivation(activation);
     logLimit.restoreGracePeriod(activation);
+    SessionHooks.scheduleConnectionChecks(activation);
     clock.refresh();
   }
 

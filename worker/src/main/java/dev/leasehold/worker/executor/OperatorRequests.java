@@ -99,6 +99,13 @@ final class OperatorRequests {
           activation.objectId
               + " has suspended handlers; wait for them, or end them with 'handlers cancel', before editing its state");
     }
+    long maxBytes = activation.registration.getMaxTurnBytes();
+    if (edit.state().length > maxBytes) {
+      return new Failure(
+          ErrorCode.TOO_LARGE,
+          "The state has %d bytes; the store nodes' heaps allow %d"
+              .formatted(edit.state().length, maxBytes));
+    }
     try {
       handlers.replaceState(edit.state(), selectStateVersion(activation, edit.stateVersion()));
     } catch (IllegalArgumentException error) {

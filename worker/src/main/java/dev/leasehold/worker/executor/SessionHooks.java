@@ -1,8 +1,10 @@
 package dev.leasehold.worker.executor;
 
+import static dev.leasehold.protocol.shard.TurnRecord.NEVER_MILLIS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.leasehold.object.schedule.ObjectTimer;
 import dev.leasehold.protocol.object.DeadLetterContent;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.protocol.release.RuntimeTypes;
@@ -20,9 +22,10 @@ import org.jspecify.annotations.Nullable;
  * Keeps the sessions of the current turn's object, and runs {@code onConnect} and {@code
  * onDisconnect}. Gateway objects attach each connection once and detach it once, in that order.
  *
- * <p>The timer of a {@link StoredSession} is due only while it has no connection. A hook starts
- * only after the object's previous one has returned or thrown. Until then a new session is refused,
- * which its gateway retries, and the end of a session is postponed.
+ * <p>The timer of a {@link StoredSession} is due only while it has no connection, or one from
+ * before a recovery, whose detachment may be lost. A hook starts only after the object's previous
+ * one has returned or thrown. Until then a new session is refused, which its gateway retries, and
+ * the end of a session is postponed.
  */
 final class SessionHooks {
   /** The arguments of these two are the client's session key and the connection's ID. */
@@ -30,14 +33,17 @@ final class SessionHooks {
 
   private static final String DETACH = "leasehold:detach";
 
+  /** Sent to a gateway object. If that no longer exists, the answer is {@link #DETACH}. */
+  private static final String CHECK_CONNECTION = "leasehold:checkConnection";
+
   /** {@code leasehold-gateway.js} knows this reason. */
   private static final String HOOK_RUNNING = "session_hook_running";
 
   private static final long GRACE_PERIOD_MILLIS = 10_000;
   private static final long MIN_POSTPONEMENT_MILLIS = 100;
 
-  /** The highest time of a JavaScript date. */
-  private static final long NEVER_MILLIS = 8_640_000_000_000_000L;
+  private static final long MIN_CHECK_INTERVAL_MILLIS = 5_000;
+  private static final long MAX_CHECK_INTERVAL_MILLIS = 600_000;
 
   private final TurnClock clock;
   private final Turn turn;
@@ -60,7 +66,8 @@ final class SessionHooks {
     if (isFromGateway && method.equals(ATTACH)) {
       Failure failure = prepareObject(chain);
       if (failure == null) {
-        failure = attachConnection(StringArrays.parseJson(arguments), chain);
+        failure =
+            attachConnection(StringArrays.parseJson(arguments), requireNonNull(sender), chain);
       }
       if (failure == null) {
         handlers.sendResult(replyAddress, "null".getBytes(UTF_8));
@@ -69,10 +76,76 @@ final class SessionHooks {
       }
     } else if (isFromGateway && method.equals(DETACH)) {
       detachConnection(StringArrays.parseJson(arguments));
+    } else if (sender != null
+        && method.equals(CHECK_CONNECTION)
+        && turn.getActivation().objectId.startsWith(RuntimeTypes.GATEWAY.name())) {
+      if (!turn.getActivation().exists()) {
+        sendRequest(sender, DETACH, arguments, chain);
+      }
     } else {
       return false;
     }
     return true;
+  }
+
+  /** Makes the timers of a loaded object's sessions from before a recovery due, in memory only. */
+  static void scheduleConnectionChecks(Activation activation) {
+    long offset = getEventNumberOffset(activation);
+    if (offset != 0 && !activation.isLogUnusable()) {
+      streamSessions(activation)
+          .filter(session -> !session.listConnectionsBefore(offset).isEmpty())
+          .map(session -> session.withConnections(session.connections(), 1).toTimer())
+          .forEach(activation.getSchedule()::applyChange);
+    }
+  }
+
+  private static long getEventNumberOffset(Activation activation) {
+    return activation.registration.getSettings().eventNumberOffset();
+  }
+
+  /** Repeats while such a connection remains. It may be open, so the interval grows with time. */
+  private void checkConnections(StoredSession session) {
+    long offset = getEventNumberOffset(turn.getActivation());
+    String key = session.timerName().substring(RuntimeTypes.SESSION_TIMER_PREFIX.length());
+    for (StoredSession.Connection connection : session.listConnectionsBefore(offset)) {
+      sendRequest(
+          requireNonNull(connection.gatewayId()),
+          CHECK_CONNECTION,
+          StringArrays.formatJson(List.of(key, connection.id())),
+          handlers.createOwnChain());
+    }
+    writeConnections(session, session.connections());
+  }
+
+  private void sendRequest(String target, String method, byte[] arguments, Chain chain) {
+    int releaseNumber = turn.getActivation().getBoundReleaseNumber();
+    turn.sendInScriptOrder(
+        List.of(target),
+        new ObjectMessage.Request(
+            method, arguments, null, false, releaseNumber, chain.extendBySend(releaseNumber)));
+  }
+
+  private void writeConnections(StoredSession session, List<StoredSession.Connection> connections) {
+    long nowMillis = clock.getWallTimeMillis();
+    long offset = getEventNumberOffset(turn.getActivation());
+    StoredSession updated =
+        session.withConnections(
+            connections, connections.isEmpty() ? nowMillis + GRACE_PERIOD_MILLIS : NEVER_MILLIS);
+    if (!updated.listConnectionsBefore(offset).isEmpty()) {
+      // The offset is the time of the recovery in microseconds.
+      long delayMillis =
+          Math.clamp(
+              (nowMillis - offset / 1000) / 32,
+              MIN_CHECK_INTERVAL_MILLIS,
+              MAX_CHECK_INTERVAL_MILLIS);
+      long dueMillis = nowMillis + delayMillis;
+      ObjectTimer pending = turn.getActivation().getSchedule().findTimer(session.timerName());
+      updated =
+          updated.withConnections(
+              connections,
+              pending == null ? dueMillis : Math.min(dueMillis, pending.dueTimeMillis()));
+    }
+    writeSession(updated);
   }
 
   /**
@@ -123,11 +196,15 @@ final class SessionHooks {
     }
   }
 
-  /** Ends {@code session}, whose timer has fired, or sets that again while a hook is running. */
+  /**
+   * Ends {@code session}, whose timer has fired, unless it has connections or a hook is running.
+   */
   void endSession(StoredSession session) {
     Activation activation = turn.getActivation();
     SuspendedHandler hook = findRunningHook(activation);
-    if (hook != null) {
+    if (!session.connections().isEmpty()) {
+      checkConnections(session);
+    } else if (hook != null) {
       // Each attempt adds to the log that the hook retains, so the delay grows with the hook's age.
       long nowMillis = clock.getWallTimeMillis();
       long ageMillis = nowMillis - HandlerContext.CODEC.decode(hook.attachment()).startTimeMillis();
@@ -183,21 +260,25 @@ final class SessionHooks {
   }
 
   /** Returns why the connection must be attached later, or null. */
-  private @Nullable Failure attachConnection(List<String> keyAndConnection, Chain chain) {
+  private @Nullable Failure attachConnection(
+      List<String> keyAndConnection, String gatewayId, Chain chain) {
     String timerName = RuntimeTypes.SESSION_TIMER_PREFIX + keyAndConnection.getFirst();
     String connectionId = keyAndConnection.getLast();
+    var connection =
+        new StoredSession.Connection(
+            connectionId, gatewayId, getEventNumberOffset(turn.getActivation()));
     StoredSession session = readSession(timerName);
     if (session != null) {
-      List<String> connectionIds = new ArrayList<>(session.connectionIds());
-      connectionIds.add(connectionId);
-      writeSession(session.withConnections(connectionIds, NEVER_MILLIS));
+      List<StoredSession.Connection> connections = new ArrayList<>(session.connections());
+      connections.add(connection);
+      writeConnections(session, connections);
       return null;
     }
     Failure failure = checkNoHookRunning(turn.getActivation());
     if (failure == null) {
       beginSession(
           new StoredSession(
-              timerName, connectionId, Phase.PENDING, List.of(connectionId), NEVER_MILLIS),
+              timerName, connectionId, Phase.PENDING, List.of(connection), NEVER_MILLIS),
           chain);
     }
     return failure;
@@ -209,11 +290,9 @@ final class SessionHooks {
     if (session == null) {
       return;
     }
-    List<String> connectionIds = new ArrayList<>(session.connectionIds());
-    if (connectionIds.remove(keyAndConnection.getLast())) {
-      long endTimeMillis =
-          connectionIds.isEmpty() ? clock.getWallTimeMillis() + GRACE_PERIOD_MILLIS : NEVER_MILLIS;
-      writeSession(session.withConnections(connectionIds, endTimeMillis));
+    List<StoredSession.Connection> connections = new ArrayList<>(session.connections());
+    if (connections.removeIf(connection -> connection.id().equals(keyAndConnection.getLast()))) {
+      writeConnections(session, connections);
     }
   }
 

@@ -13,7 +13,26 @@ import org.jspecify.annotations.Nullable;
  * arguments are the session's ID followed by those of its connections.
  */
 record StoredSession(
-    String timerName, String id, Phase phase, List<String> connectionIds, long endTimeMillis) {
+    String timerName, String id, Phase phase, List<Connection> connections, long endTimeMillis) {
+  /**
+   * One connection, stored as its components with spaces between them.
+   *
+   * @param gatewayId null if version 0.3.0 or earlier attached it
+   * @param eventNumberOffset the shard's at the attachment; every recovery raises it
+   */
+  record Connection(String id, @Nullable String gatewayId, long eventNumberOffset) {
+    static Connection parseText(String text) {
+      String[] parts = text.split(" ", -1);
+      return parts.length == 3
+          ? new Connection(parts[0], parts[1], Long.parseLong(parts[2]))
+          : new Connection(text, null, 0);
+    }
+
+    String formatText() {
+      return gatewayId == null ? id : id + " " + gatewayId + " " + eventNumberOffset;
+    }
+  }
+
   enum Phase {
     /** {@code onConnect} has not run, because the object's release has had none. */
     PENDING("leasehold:endPendingSession"),
@@ -48,24 +67,38 @@ record StoredSession(
     for (Phase phase : Phase.values()) {
       if (phase.timerMethod.equals(timer.method()) && !ids.isEmpty()) {
         return new StoredSession(
-            timer.name(), ids.getFirst(), phase, ids.subList(1, ids.size()), timer.dueTimeMillis());
+            timer.name(),
+            ids.getFirst(),
+            phase,
+            ids.stream().skip(1).map(Connection::parseText).toList(),
+            timer.dueTimeMillis());
       }
     }
     return null;
   }
 
   ObjectTimer toTimer() {
-    List<String> ids = Stream.concat(Stream.of(id), connectionIds.stream()).toList();
+    List<String> ids =
+        Stream.concat(Stream.of(id), connections.stream().map(Connection::formatText)).toList();
     return new ObjectTimer(
         timerName, endTimeMillis, phase.timerMethod, StringArrays.formatJson(ids));
   }
 
   StoredSession withPhase(Phase newPhase) {
-    return new StoredSession(timerName, id, newPhase, connectionIds, endTimeMillis);
+    return new StoredSession(timerName, id, newPhase, connections, endTimeMillis);
   }
 
-  StoredSession withConnections(List<String> newConnectionIds, long newEndTimeMillis) {
-    return new StoredSession(timerName, id, phase, newConnectionIds, newEndTimeMillis);
+  StoredSession withConnections(List<Connection> newConnections, long newEndTimeMillis) {
+    return new StoredSession(timerName, id, phase, newConnections, newEndTimeMillis);
+  }
+
+  List<Connection> listConnectionsBefore(long eventNumberOffset) {
+    return connections.stream()
+        .filter(
+            connection ->
+                connection.gatewayId() != null
+                    && connection.eventNumberOffset() < eventNumberOffset)
+        .toList();
   }
 
   byte[] encodeHookArgument() {

@@ -8,6 +8,7 @@ import dev.leasehold.protocol.shard.RuntimeRecord;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.protocol.shard.WorkerMessage;
+import dev.leasehold.store.group.ReplicatedLog;
 import dev.leasehold.store.shard.state.Command;
 import dev.leasehold.store.shard.state.ImportOrigins;
 import dev.leasehold.store.shard.state.ObjectKeys;
@@ -29,6 +30,7 @@ final class RequestHandler {
 
   private final LeaderTerm term;
   private final ShardState state;
+  private final ReplicatedLog log;
   private final Proposer proposer;
   private final ObjectQueues queues;
   private final Placement placement;
@@ -42,6 +44,7 @@ final class RequestHandler {
   RequestHandler(
       LeaderTerm term,
       ShardState state,
+      ReplicatedLog log,
       Proposer proposer,
       ObjectQueues queues,
       Placement placement,
@@ -56,6 +59,7 @@ final class RequestHandler {
     this.calls = calls;
     this.term = term;
     this.state = state;
+    this.log = log;
     this.proposer = proposer;
     this.queues = queues;
     this.placement = placement;
@@ -97,11 +101,7 @@ final class RequestHandler {
       case ShardRequest.DeleteDeadLetter delete ->
           proposer.propose(
               new Command.DeleteDeadLetter(delete.objectId(), delete.version()), callback);
-      case ShardRequest.ImportObjects imported ->
-          proposeForObjects(
-              imported.objects().stream().map(ShardRequest.ImportedObject::objectId).toList(),
-              new Command.Import(imported.objects()),
-              callback);
+      case ShardRequest.ImportObjects imported -> importObjects(imported.objects(), callback);
       case ShardRequest.ImportRuntimeRecords imported ->
           proposeForObjects(
               imported.records().stream().map(RuntimeRecord::objectId).toList(),
@@ -137,6 +137,25 @@ final class RequestHandler {
       case ShardRequest.FindQueuedRequest find -> cuts.findQueuedRequest(find, callback);
       case ShardRequest.ReleaseCut release -> callback.accept(cuts.releaseCut(release.cutId()));
     }
+  }
+
+  private void importObjects(
+      List<ShardRequest.ImportedObject> objects, Consumer<ShardResponse> callback) {
+    long maxBytes = log.getMaxEntryBytes();
+    for (ShardRequest.ImportedObject object : objects) {
+      if (object.data().length > maxBytes) {
+        callback.accept(
+            new ShardResponse.Failure(
+                ErrorCode.TOO_LARGE,
+                "%s has %d bytes; the store nodes' heaps allow %d. Give them larger heaps and repeat the import"
+                    .formatted(object.objectId(), object.data().length, maxBytes)));
+        return;
+      }
+    }
+    proposeForObjects(
+        objects.stream().map(ShardRequest.ImportedObject::objectId).toList(),
+        new Command.Import(objects),
+        callback);
   }
 
   private void forwardControlRequest(byte[] body, Consumer<ShardResponse> callback) {
