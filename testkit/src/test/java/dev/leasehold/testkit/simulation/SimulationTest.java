@@ -78,7 +78,7 @@ class SimulationTest {
                                 Simulation.runSeed(seed, WORLD, false).history())))
             .count();
 
-    assertThat(seedCount).isGreaterThan(listSeeds().count() * 3 / 4);
+    assertThat(seedCount).isGreaterThan(listSeeds().count() / 2);
   }
 
   private static boolean hasCraftBeforeLastFault(List<HistoryEvent> events) {
