@@ -17,3 +17,5 @@ would run a `catch` that can also enclose a delivery which has succeeded.
 `mint(await call()); refuse()` is correct if the call only reads. Reporting them would let a player cause a dead letter with each refused call.
 
 **Tests.** `RefundTest`: `reportsUndoneRefundOutsideCleanup`, the cases from `refundOutsideCleanup` to `refuseBesideDeliveryInFinally`, and the expected failure `reportsCreditThatRefusalUndoes`.
+
+The first version also compared array lengths. A load of correct programs then got dead letters, so an undone `push` is no longer reported; see `refuseAfterReplacingElement`.

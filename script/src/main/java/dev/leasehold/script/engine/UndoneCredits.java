@@ -58,7 +58,10 @@ final class UndoneCredits {
     }
     for (Account account : compensations.listAccounts()) {
       double amount = getUndoneIncrease(compensations, account);
-      if (amount > TOLERANCE && saved.isReversal(account.target, amount)) {
+      // An added element is usually not the one that the handler has removed.
+      if (account.target.key() != null
+          && amount > TOLERANCE
+          && saved.isReversal(account.target, amount)) {
         step.getReport().addTarget(Outcome.UNDONE, account.target, amount);
       }
     }

@@ -91,6 +91,7 @@ class RefundTest {
     "recoverWithMethodOfResponse, 150",
     "recoverAndFailInLaterTurn, 150",
     "recoverInFirstTurn, 150",
+    "refuseAfterReplacingElement, 100",
     "refuseAfterMethodOfResponse, 100",
     "recoverWithMintOfResponse, 153",
     "recoverWithScanOfResponse, 150",

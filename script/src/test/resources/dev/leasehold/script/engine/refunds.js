@@ -631,6 +631,12 @@ const CASES = {
   async refuseInIteratorReturn(ctx, add) {
     for await (const value of createIterable(ctx, () => claimAndRefuse(ctx, add))) if (value) break;
   },
+  async refuseAfterReplacingElement(ctx) {
+    ctx.state.queue.pop();
+    await wait(ctx);
+    ctx.state.queue.push("prize");
+    refuse("no");
+  },
   assignTimeAfterRefusal: (ctx, add) => assignAfterRefusal(ctx, add, Date.now),
   assignDeadlineAfterRefusal: (ctx, add) => assignAfterRefusal(ctx, add, () => Date.now() + 5),
   refundUnlessSlept: (ctx, add) => refundUnless(ctx, add, () => sleep(ctx).then(() => true)),
