@@ -39,6 +39,8 @@ internal static class ClientTest
     {
         using (var client = new LeaseholdClient(Urls, AdminToken))
         {
+            // A query does not create its object.
+            await client.CallAsync("visitor/cs-doubles", "emitAndRevoke");
             foreach (long bits in new[] { 4633453844206807944, 4630644972081881273 })
             {
                 CallResult echo = await client.CallAsync("visitor/cs-doubles", "echo", BitConverter.Int64BitsToDouble(bits));
