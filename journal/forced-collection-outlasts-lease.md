@@ -14,4 +14,4 @@ worker kept its registration, but a leader waits only 1 s for one of several.
 | No forced collection on a large heap | Garbage then fails correct turns, which is worse than a failover |
 | Announce the pause to the leaders | Changes the lease protocol, and delays the failover of a worker that dies in the pause |
 
-**Test.** None, because it needs a heap of many GiB.
+**Test.** `ForcedCollectionTest` is expected to fail. It shows the full collection but not its duration, which needs a heap of many GiB.

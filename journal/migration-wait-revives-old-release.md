@@ -9,6 +9,7 @@ answered queries, was quarantined or had no work since then has never recorded t
 **Fix.** Each release lists the last active release of every state version that it or a predecessor replaced, and a waiting object runs
 that one. A record at each change of release was rejected: it would miss an object that is not visited between two deployments.
 
-**Cost.** A new field of releases in format 4. For a migration that an earlier version deployed, the header still decides.
+**Cost.** A new field of releases in format 4. For a migration that an earlier version deployed, a replica of the control group derives the field
+from all releases that were activated, which it reads once after each start.
 
-**Test.** `WaitingMigrationTest`.
+**Tests.** `WaitingMigrationTest`, `ControlGroupTest`, and `test-world.test.js` for `createTestWorld`.

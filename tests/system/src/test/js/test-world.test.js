@@ -91,6 +91,22 @@ test("finishes a sleeping handler on its release after a hot swap and failover",
   assert.equal((await world.inspect("box/1")).state.count, 2);
 });
 
+test("runs the latest release of an object's stateVersion while its migration waits", async (context) => {
+  const createFiles = (reward, migration = "") => ({
+    "scripts/bank.js": `import { defineObject } from "leasehold";
+      export default defineObject({
+        methods: { start: (ctx) => void ctx.sleep(600_000) },
+        queries: { getReward: () => ${reward} },
+        ${migration}
+      });`,
+  });
+  const world = await startWorld(context, {}, createFiles(1000));
+  await world.call("bank/1", "start");
+  await world.deploy(writeWorld(context, createFiles(1)));
+  await world.deploy(writeWorld(context, createFiles(2, "stateVersion: 2, migrations: { 2() {} }")));
+  assert.equal((await world.call("bank/1", "getReward")).result, 1);
+});
+
 test("exposes a result that depends on a mutable module only with failoverAtEveryAwait", async (context) => {
   const storeTwice = async (failoverAtEveryAwait) => {
     const settings = { "leasehold.json": '{"mutableModules": ["scripts/lib/cache.js"]}' };

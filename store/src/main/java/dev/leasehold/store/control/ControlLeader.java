@@ -211,7 +211,7 @@ final class ControlLeader implements Leader {
   }
 
   private ControlResponse readRelease(int number) {
-    Release release = machine.findRelease(number);
+    Release release = machine.findReleaseWithHistory(number);
     return release == null
         ? ControlStateMachine.describeMissingRelease(number)
         : new ControlResponse.ReleaseFound(release);

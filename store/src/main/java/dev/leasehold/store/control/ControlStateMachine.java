@@ -1,5 +1,8 @@
 package dev.leasehold.store.control;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.auth.TokenKey;
 import dev.leasehold.protocol.codec.Codec;
@@ -8,6 +11,7 @@ import dev.leasehold.protocol.control.ControlChange;
 import dev.leasehold.protocol.control.ControlRequest;
 import dev.leasehold.protocol.control.ControlResponse;
 import dev.leasehold.protocol.control.NodeInfo;
+import dev.leasehold.protocol.control.ReleaseSummary;
 import dev.leasehold.protocol.release.Release;
 import dev.leasehold.protocol.shard.LinkMessage;
 import dev.leasehold.protocol.shard.ShardResponse;
@@ -52,6 +56,10 @@ public final class ControlStateMachine implements StateMachine {
   private final ControlState state;
   private final Map<String, NodeInfo> nodes = new TreeMap<>();
   private final Map<Integer, Release> unsavedReleases = new TreeMap<>();
+
+  /** By release number, what {@link #findReleaseWithHistory} has derived. */
+  private final TreeMap<Integer, List<Release.ReplacedVersion>> derivedVersions = new TreeMap<>();
+
   private StorageView view;
   private boolean isDirty;
   private @Nullable ControlLeader leader;
@@ -200,7 +208,7 @@ public final class ControlStateMachine implements StateMachine {
       Release release =
           ControlRequest.CODEC.decode(request.body()) instanceof ControlRequest.GetRelease get
                   && get.restoreId() == state.getConfiguration().settings().getRestoreId()
-              ? findRelease(get.number())
+              ? findReleaseWithHistory(get.number())
               : null;
       if (release != null) {
         client.send(
@@ -245,6 +253,48 @@ public final class ControlStateMachine implements StateMachine {
     }
     byte[] saved = view.get(createReleaseKey(number));
     return saved == null ? null : RELEASE_CODEC.decode(saved);
+  }
+
+  /**
+   * Like {@link #findRelease}, but derives the {@link Release#replacedVersions} of a release with
+   * migrations, which formats before 4 did not store.
+   */
+  @Nullable Release findReleaseWithHistory(int number) {
+    Release release = findRelease(number);
+    if (release == null
+        || !release.replacedVersions().isEmpty()
+        || (release.reversals().isEmpty()
+            && release.manifest().types().stream().allMatch(type -> type.stateVersion() == 1))) {
+      return release;
+    }
+    List<ReleaseSummary> summaries = state.listReleases().releases();
+    if (!summaries.get(number - 1).wasActivated()) {
+      return release;
+    }
+    Release previous = null;
+    for (int next = requireNonNullElse(derivedVersions.floorKey(number), 1);
+        next <= number;
+        next++) {
+      if (summaries.get(next - 1).wasActivated()) {
+        Release current = requireNonNull(findRelease(next));
+        previous =
+            previous == null
+                ? new Release(
+                    next,
+                    current.sources(),
+                    current.manifest(),
+                    current.canary(),
+                    current.reversals(),
+                    derivedVersions.getOrDefault(next, List.of()))
+                : current.withPredecessor(
+                    previous,
+                    previous.canary() == null
+                        ? previous
+                        : requireNonNullElse(findRelease(previous.getBaseNumber()), previous));
+        derivedVersions.put(next, previous.replacedVersions());
+      }
+    }
+    return previous;
   }
 
   /**

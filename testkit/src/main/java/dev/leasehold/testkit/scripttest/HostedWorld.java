@@ -119,7 +119,11 @@ final class HostedWorld implements AutoCloseable {
 
   private void addRelease(String directory) throws IOException {
     Map<String, String> sources = library.readSources(Path.of(directory));
-    releases.addRelease(number -> library.getRelease(number, sources));
+    releases.addRelease(
+        number ->
+            number == 1
+                ? library.getRelease(number, sources)
+                : library.getSuccessor(releases.getRelease(number - 1), sources));
   }
 
   private ReleaseManifest getManifest() {

@@ -27,6 +27,7 @@ final class ReleaseLibrary {
   private final Map<WorldFiles, Map<String, String>> builtSources = new HashMap<>();
   private final Map<Path, Set<Path>> inputsByWorld = new HashMap<>();
   private final Map<ReleaseKey, Release> releases = new HashMap<>();
+  private final Map<Release, Release> successors = new HashMap<>();
   private final ScriptEngine sharedEngine = createSharedEngine();
 
   Map<String, String> readSources(Path directory) throws IOException {
@@ -46,6 +47,13 @@ final class ReleaseLibrary {
         _ ->
             new Release(
                 number, sources, ScriptEngine.validate(sources, VirtualClock.START_TIME_MILLIS)));
+  }
+
+  /** Equal results are the same instance, which the shared engine compiles once. */
+  Release getSuccessor(Release active, Map<String, String> sources) {
+    return successors.computeIfAbsent(
+        getRelease(active.number() + 1, sources).withPredecessor(active, active),
+        release -> release);
   }
 
   /**
@@ -91,8 +99,7 @@ final class ReleaseLibrary {
       contexts.addLast(
           contexts.size() > MAX_FRESH_CONTEXT_COUNT
               ? contexts.removeFirst()
-              : privateEngine.loadRelease(
-                  new Release(release.number(), release.sources(), release.manifest())));
+              : privateEngine.loadRelease(release.withNumber(release.number())));
       return contexts.getLast();
     }
 

@@ -235,7 +235,27 @@ class ControlGroupTest {
             () -> awaitResult(client.applyChange(new ControlChange.ActivateRelease(3, 1))))
         .hasMessageContaining("release 2 was deployed meanwhile");
     awaitResult(client.applyChange(new ControlChange.ActivateRelease(3, 2)));
-    assertThat(awaitResult(client.fetchRelease(3))).isEqualTo(rollback.withNumber(3));
+    Release previous = awaitResult(client.fetchRelease(2));
+    assertThat(awaitResult(client.fetchRelease(3)))
+        .isEqualTo(rollback.withNumber(3).withPredecessor(previous, previous));
+  }
+
+  @Test
+  void derivesReplacedVersionsThatAnEarlierFormatDidNotStore() {
+    List<Integer> stateVersions = List.of(1, 1, 1, 2, 2, 3);
+    for (int number = 1; number <= stateVersions.size(); number++) {
+      awaitResult(client.applyChange(createAddition("orc", stateVersions.get(number - 1))));
+      if (number != 3) {
+        awaitResult(client.applyChange(new ControlChange.ActivateRelease(number)));
+      }
+    }
+
+    for (int number : List.of(5, 4, 6, 5)) {
+      Release release = awaitResult(client.fetchRelease(number));
+      assertThat(release.number()).isEqualTo(number);
+      assertThat(release.findLastRelease("orc", 1)).isEqualTo(2);
+      assertThat(release.findLastRelease("orc", 2)).isEqualTo(number == 6 ? 5 : 0);
+    }
   }
 
   @Test
