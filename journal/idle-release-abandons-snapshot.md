@@ -8,4 +8,4 @@
 
 **Cost.** For that time it counts toward the limit on the growth of others.
 
-**Test.** None in the suite. With the fix, the log in the original case stayed at 42 MB from the second call to the eighth.
+**Test.** `WorkerMemoryTest`. With the fix, the log in the original case stayed at 42 MB from the second call to the eighth.

@@ -2,6 +2,8 @@ package dev.leasehold.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.protocol.object.ObjectRequest;
+import dev.leasehold.protocol.shard.GatewayMessage.CallMode;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.worker.executor.ExecutorLimits;
 import java.time.Duration;
@@ -25,6 +27,7 @@ class WorkerMemoryTest extends ScriptedClusterTestBase {
               for (let index = 0; index < pageCount; index++) ctx.state.pages.push("x".repeat(1e6));
               return ctx.state.pages.length;
             },
+            rewrite(ctx, { index }) { ctx.state.pages[index] = Array(100).fill("y".repeat(1e4)); },
             wait: (ctx) => ctx.sleep(600000),
           },
         });
@@ -47,6 +50,34 @@ class WorkerMemoryTest extends ScriptedClusterTestBase {
     assertThat(cluster.workers.get("worker-0").executor.getStatus().activeObjectCount())
         .isLessThan(2);
     assertThat(growBox(0, 0)).isEqualTo("5");
+  }
+
+  @Test
+  void completesSnapshotBeforeReleasingIdleObject() {
+    for (int index = 1; index < 4; index++) {
+      assertThat(growBox(index, 5)).isEqualTo("5");
+      submitCall("box/" + index, "wait", "{}");
+    }
+    // The snapshot takes seconds, like that of a larger state. A late write begins it.
+    SimulatedThread thread = getExecutorThread();
+    thread.setTurnCostNanos(20_000_000);
+    for (int index = 0; index < 12; index++) {
+      assertThat(callMethod("box/0", "rewrite", "{'index':" + index % 5 + "}")).isEqualTo("null");
+    }
+
+    // Growth at the limit requests the release of idle objects.
+    for (int index = 0; index < 5; index++) {
+      growBox(1, 5);
+      cluster.runFor(Duration.ofMillis(800));
+    }
+    thread.setTurnCostNanos(0);
+    cluster.runFor(Duration.ofSeconds(2));
+
+    String description =
+        awaitOutcome(cluster.submitRequest("box/0", CallMode.READ, new ObjectRequest.Inspect()));
+    assertThat(description.substring(description.lastIndexOf("logBytes")))
+        .as("a log below twice the state's 5 MB")
+        .matches("logBytes':\\d{7}}");
   }
 
   @Test
