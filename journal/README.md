@@ -121,28 +121,41 @@ One file per decision, with its options, numbers and failures. Start with [the i
 - [A workload without locality, and recovery measured from outside](wider-benchmark.md)
 - [Every feature at three sizes](width.md)
 
-## Bugs corrected in 0.4.0
+## Bugs found for 0.4.0
 
+- [A provider's new entry had no keys for up to a minute](added-provider-without-keys.md)
 - [Added ticks stopped after a failover](added-tick-lost-in-failover.md)
 - [An async `canSubscribe` outlasted a revocation](async-can-subscribe-keeps-admission.md)
 - [A failed turn skipped an async generator's `finally`](async-generator-finally.md)
 - [One defective object blocked a player's calls to all others](bad-object-blocks-player.md)
+- [The benchmark accepted missing objects and ticks](benchmark-checks-every-object.md)
 - [A blocked log stopped a worker that kept its objects](blocked-log.md)
 - [A broadcast and an election ended each leader in turn](broadcast-ends-all-stores.md)
+- [A client that kept sending never left a silent worker](busy-client-stays-on-silent-worker.md)
+- [A gateway with outdated settings ran a call before `onConnect`](call-before-on-connect.md)
 - [`leasehold call` changed non-ASCII call IDs](call-id-encoding.md)
+- [A cancelled handler's unconditional `finally` was withheld](cancellation-withheld-unlock.md)
 - [After `import --cancel`, a consumer deleted all its rows](cancelled-import-of-feed.md)
+- [A cancelled handler's refund had no dead letter](cancelled-refund-unreported.md)
+- [A restarted store node exhausted its direct memory](catch-up-exhausts-direct-memory.md)
+- [A `claim` that may have run was answered with `unavailable`](claim-reported-as-not-executed.md)
 - [Clients dropped the `reason` of errors](client-error-reasons.md)
 - [A wrong clock still counted while another store node was down](clock-of-stopped-node.md)
 - [Colliding JSON keys stopped Java consumers and commands](colliding-json-keys.md)
 - [A quarantined object kept deciding exchanges](commit-in-quarantine.md)
 - [A worker without its compression library neither started nor exited](compression-library-load.md)
+- [A client's lost connections used up its player's limit](connection-limit-after-reconnects.md)
 - [The console called twice on a double click, and showed running workers as down](console-double-click.md)
 - [After an import, `requires` refused unchanged items](content-version-in-exports.md)
 - [Pages that contradicted each other](contradictory-documentation.md)
+- [After the store's clocks were set back, all new call IDs were expired](corrected-clock-refuses-calls.md)
 - [`ConvertTo<T>()` dropped keys that begin with `$`](csharp-metadata-keys.md)
+- [The C# client merged keys with unpaired surrogates](csharp-surrogates-in-results.md)
 - [The C# client merged IDs with unpaired surrogates](csharp-unpaired-surrogates.md)
 - [A damaged manifest kept a replica down](damaged-manifest.md)
 - [Debug logging blocked every snapshot transfer](debug-log-blocks-snapshots.md)
+- [A deployment hid failed migrations](deploy-hides-failed-migrations.md)
+- [Overlapping deposits starved a withdrawal](deposits-starve-withdrawal.md)
 - [Only the first failed branch of `Promise.all` was undone](discarded-branch-errors.md)
 - [`object edit` kept a `stateVersion` that the type no longer had](edit-state-version.md)
 - [`object edit` dropped a suspended handler's changes](edit-under-suspended-handler.md)
@@ -155,41 +168,75 @@ One file per decision, with its options, numbers and failures. Start with [the i
 - [An export with open work had another order](export-order-with-open-work.md)
 - [`export` omitted messages and halves of handlers](export-tests-its-cut.md)
 - [One failed tick discarded all missed ticks](failed-tick-drops-backlog.md)
+- [A failover needed the control group](failover-needs-control-group.md)
 - [A feed dropped unacknowledged entries](feed-drops-unacknowledged.md)
 - [A file that was not UTF-8 gave an error without a cause](files-not-in-utf-8.md)
 - [A timed-out first call of a method was not listed by `trace`](first-timeout-not-listed.md)
 - [Backlogs could fill the followers' disks](followers-disk-space.md)
+- [A retry advised `--force` for a letter that cannot be retried](force-advice-for-report.md)
+- [A forced collection outlasts the lease (open)](forced-collection-outlasts-lease.md)
 - [A commit that was ended by force left its object unusable](forced-commit-stuck.md)
 - [A worker with a slow clock answered no player](gateway-clock.md)
+- [A group that started before a topic's first entry was not stored](group-before-first-entry.md)
 - [An error that the handler caught still undid changes](handled-error-undone.md)
+- [Each reload for a handler snapshot restarted a long query](handler-snapshot-restarts-query.md)
 - [Other handlers' traffic ended a waiting handler](handler-snapshots.md)
+- [A counter's decrement in `finally` became a dead letter](harmless-cleanup-reported.md)
 - [One held timer stopped all timers of an object](held-timer-blocks-timers.md)
+- [One refused exchange disabled `onGiven`, while exchanges kept committing](hook-limit-disables-settlement-hook.md)
 - [HTTPS served a certificate that the node had refused](https-certificate-renewal.md)
+- [Idle objects made correct handlers fail with "cannot grow"](idle-objects-limit-growth.md)
+- [The release of idle objects abandoned their snapshots](idle-release-abandons-snapshot.md)
 - [`import` accepted timers that cannot run](import-checks-timers.md)
 - [An imported item named a destroyed holder](import-into-destroyed-holder.md)
 - [`import` skipped a feed that the target had used](import-of-existing-queue.md)
 - [Removing `"ticking":false` from an export did not start the ticks](import-of-restarted-ticks.md)
 - [`import` skipped an object that never existed](import-of-undecided-creation.md)
-- [A stalled import dropped a line and exited with 0](import-phase-expiry.md)
+- [`import` refused a world with an object that a rollback had not reversed](import-of-unreversed-object.md)
+- [`import` refuses some objects that are within the limits](import-of-very-large-objects.md)
+- [A call created an object ahead of a stalled import](import-phase-expiry.md)
 - [A deployment during an import skipped migrations](import-pins-its-release.md)
+- [A store node read all the input that arrived](input-without-budget.md)
 - [`inspect` of a large state failed its executor](inspect-fails-executor.md)
+- [`inspect` refused an object within the limits](inspect-of-long-lists.md)
+- [A large integer of a decimal type was rounded](integral-decimal-rounded.md)
+- [A refusal in an iterator's `return()` kept its mint](iterator-closing-kept-mint.md)
+- [A refused `for await` body kept its changes, or lost those of `return()`](iterator-closing-undone.md)
+- [Handlers that computed stopped a Java client](java-busy-callbacks.md)
+- [An invalid subscription stopped a Java client's other calls](java-invalid-subscription.md)
 - [A Java service's `Error` was delivered again and again](java-service-error.md)
 - [A key added before a `try` hid part of an undone payment](key-added-before-try.md)
 - [Reading a large object log ended the shard's leader](large-log-ends-store-node.md)
 - [A checkpoint had all outboxes in one value](large-outbox-in-metadata.md)
+- [One turn of 90 MiB ended the shard's leader](large-turn-ends-store-node.md)
 - [A late `onRestore` deleted feed entries](late-restore-handler.md)
 - [A later error cancelled a saved `ctx.create`](later-error-aborts-saved-create.md)
+- [Leads](leads.md)
+- [Leases under bursts: not reproduced on one machine](leases-under-bursts.md)
+- [A leg without a hook changed what another exchange's hook had read](leg-without-hook-passes-hook.md)
+- [Loading objects exhausted a worker's heap](load-exhausts-worker-heap.md)
+- [The limit on loads declined an object within the limits](load-limit-declines-large-object.md)
 - [The reply of a call that ran for over 10 minutes could not be fetched](long-call-loses-reply.md)
 - [`import` refused the export of a large object](long-export-lines.md)
 - [An outage of over 60 s lost its ticks](long-outage-drops-ticks.md)
+- [A provider's token with a malformed claim got a message about HS256](malformed-claim-message.md)
 - [Messages to a new item were lost after a reload](message-after-create.md)
+- [A waiting migration revived a rolled-back release](migration-wait-revives-old-release.md)
+- [A destroyed object could mint](mint-after-destruction.md)
+- [Mono changes the last digit of some doubles](mono-double-conversion.md)
+- [An export turned `-0` into `0`](negative-zero-in-exports.md)
+- [A service turned a nested call's non-final refusal into a final one](nested-refusal-became-final.md)
 - [A type with only `onDisconnect` lost it silently](on-disconnect-only-no-dead-letter.md)
+- [An `onError` that threw ended a JavaScript consumer](on-error-ends-consumer.md)
 - [One slow clock set the world's time](one-slow-store-clock.md)
+- [An overload by nested calls rejected an unrelated method](overload-rejects-wrong-function.md)
 - [Paused ticks ran after a failover, and a pause dropped late ticks](paused-ticks-catch-up.md)
+- [A plan created the ledger feed as an item](plan-creates-runtime-object.md)
 - [An endless plan used up no overrun budget](plan-overrun-no-budget.md)
 - [A player created objects other than its own](player-creates-other-object.md)
 - [One player made a method fail for everyone](player-exhausts-overrun-budget.md)
 - [Tokens and the ports of killed workers](ports-of-killed-workers.md)
+- [A lagging replica refused every pre-vote of a newer voter](pre-vote-of-unlisted-voter.md)
 - [Callers of a quarantined object waited instead of failing](quarantine-backlog-blocks-callers.md)
 - [Responses to quarantined objects stopped their executor](quarantine-blocks-executor.md)
 - [A query got `not_found` during an import](queries-during-import.md)
@@ -199,14 +246,21 @@ One file per decision, with its options, numbers and failures. Start with [the i
 - [The trade window recipe accepted a future version](recipe-future-version.md)
 - [The quest recipe never paid a hero who could not receive](recipe-quest-reward-lost.md)
 - [Sends after an accepted data loss were dropped](recover-drops-new-sends.md)
+- [After `node recover`, sessions stayed open without a client](recover-keeps-session.md)
+- [After `node recover`, subscribers got old events again](recover-repeats-events.md)
 - [Event numbers were reused after an accepted data loss](recover-reuses-event-numbers.md)
-- [A cancelled handler refunded silently](refund-after-cancellation.md)
+- [After `node recover`, a call got another call's response](recover-reuses-handler-ids.md)
+- [After `node recover`, a lost segment stopped its feed](recover-stops-feed.md)
+- [The check for a handled error gave wrong verdicts](recovery-check-verdicts.md)
+- [A recovery during a change of settings reported no restore to feeds](recovery-omitted-feed-restore.md)
+- [A cancelled handler refunded a call that took effect](refund-after-cancellation.md)
 - [A refund in a cleanup was undone](refund-lost-in-cleanup.md)
 - [A payment was undone and its refund saved](refund-of-undone-payment.md)
 - [A due refund to an array element was lost](refund-to-array-element-lost.md)
 - [A flag in the state hid a false refund](refund-under-state-flag.md)
 - [A retry loop blocked its executor](refusal-loop-blocks-executor.md)
 - [Each reload appended another snapshot](reload-repeats-snapshot.md)
+- [An item that exchanges kept requiring ran nothing](relocked-item-starves.md)
 - [`node remove` waited for another node that was down](remove-waits-for-other-node.md)
 - [A removed container was logged whole in every turn](removed-container-rewrites.md)
 - [Ticks ran for a period without a `tick` function](removed-tick-runs-after-restart.md)
@@ -226,19 +280,34 @@ One file per decision, with its options, numbers and failures. Start with [the i
 - [A sale starved while a shop was busy](sale-into-bag-starves.md)
 - [A message overtook the second creation of an ID](second-creation-overtaken.md)
 - [A second entry of an identity provider was never used](second-provider-entry.md)
+- [After an upgrade from 0.1.0, new sends could overtake old ones](send-overtakes-format-1-backlog.md)
 - [A service's handler started after its request's timeout](service-request-after-timeout.md)
+- [No craft succeeded in some simulator seeds](simulated-craft-coverage.md)
+- [Simulated followers never lagged](simulated-follower-lag.md)
 - [Elections that never ended on slow disks](slow-disk-elections.md)
+- [Slow hooks over many legs stalled an executor](slow-hooks-stall-executor.md)
+- [A key set that arrived slowly blocked all later fetches](slow-key-set.md)
+- [A slow first start advised `--accept-data-loss`](slow-start-advises-data-loss.md)
+- [A client with a slow token function never connected](slow-token-function.md)
+- [One slow turn stalled an executor once for every busy object](slow-turn-multiplies-stall.md)
 - [One chunk of a snapshot had no size limit](snapshot-chunk-exceeds-frame.md)
 - [Sending a snapshot allocated 500 times its size](snapshot-copy-garbage.md)
+- [Long turns starved other objects and functions](starvation-under-overload.md)
 - [A throw did not undo `ctx.state = ...`](state-assignment-not-undone.md)
 - [A reconnect ended some of a player's subscriptions](subscription-quota-after-reconnect.md)
 - [`createTestWorld` accepted calls that a gateway refuses](test-world-call-checks.md)
 - [`crypto` ignored the test world's seed](test-world-secure-random.md)
 - [`import` changed an export's tick flags](tick-flags-in-exports.md)
+- [A stored time counted as an amount](timestamp-counted-as-amount.md)
 - [A removed key's token still ran a request](token-check-at-request-body.md)
+- [A token with an extreme `exp` or `nbf` was accepted](token-time-overflow.md)
+- [Leadership did not move while a new voter caught up](transfer-during-voter-change.md)
 - [An unawaited sleep stopped an object's ticks](unawaited-sleep-blocks-ticks.md)
+- [A throw silently undid a refund or a credit](undone-refund-unreported.md)
 - [Only one of several unhandled rejections was reported](unhandled-rejections-dropped.md)
 - [A misspelled setting was ignored](unknown-settings.md)
 - [Unpaired surrogates broke `import` and `inspect`](unpaired-surrogates-in-tools.md)
 - [One unsupported key kept a provider's withdrawn keys valid](unsupported-provider-key.md)
+- [An upgrade refunded a payment that 0.3.0 had undone](upgrade-refunded-undone-payment.md)
 - [A withheld refund could not be paid](withheld-refund-lost.md)
+- [`deploy` ignored `leasehold.JSON` and `shop.JS`](world-files-in-upper-case.md)
