@@ -9,7 +9,8 @@ Found by a model testing [the fix of refunds after a cancellation](refund-after-
 | Sent `Math.random()` or `ctx.version` | The probe had observed other values | The cancellation's input holds the probe's samples, and its random position at the first `finally` |
 | Ran `job = { ...job, isBusy: false }` | The probe's `try` block had changed another key | A container that both runs replace is saved, and its changes are [reported](cancelled-refund-unreported.md) |
 
-**Cost.** A conditional refund inside such a copy is saved and reported, not withheld.
+**Undone for copies.** A model testing the fix duplicated an item, with no dead letter, through `items = items.filter(...)` and a conditional `push`.
+Copies are therefore withheld again, and their test is expected to fail.
 
 **Still open.** After a turn with invalid state, the tester saw a `splice(indexOf(id), 1)` withheld, with a dead letter.
 

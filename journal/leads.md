@@ -31,3 +31,4 @@ Models that read or tested the code reported these suspicions. A lead that prove
 - An exhausted creation limit delays `onDisconnect`. Stacked canaries may return a waiting object to an older release.
 - Chains that begin on other executors can get an overloaded executor's unrelated calls rejected.
 - `RetryTest.acceptsUnlimitedTimeout` passes without its fix, and `fuzz-reference.js` copies the rules of `RecoveryCheck`.
+- Seen once: a generator's `finally` that awaits, unlocks and throws keeps the lock, unreported.

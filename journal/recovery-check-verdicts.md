@@ -17,3 +17,7 @@ would only reverse the mistake. Removing the check would let each refusal in a `
 
 **Tests.** `RefundTest`: `keepsChangesIfFallbackPrecedesItsTimeout`, `keepsChangesIfOnlyAssumedResponseExceedsLimit`, `reportsFailureAfterAssumedRecovery`, the cases `recoverWithMintOfResponse`,
 `recoverWithScanOfResponse` and `refuseAfterMethodOfResponse`, and the expected failures `keepsChangesIfRecoveryDependsOnValueOfResponse` and `undoesChangesIfCallbackThrowsTypeError`.
+
+**Open regression.** A model testing this fix found that `createAssumedResult` now returns `true` from every method and `undefined` for numeric keys.
+A `catch` that recovers unless `response.includes("banned")` loses its changes, and `done = response[1001]` refunds after a cancellation. Both leave a dead letter.
+Restoring the previous function is untested.

@@ -21,3 +21,5 @@ thousands of objects. Letting inspections overtake an object's own calls would r
 **Cost.** After a long visit or a pause, the objects with a backlog may together run for that long too. Calls of an exempt function wait instead of failing.
 
 **Tests.** Three cases of `TimeShareTest`, each of which failed without its fix.
+
+The longest visit was [later replaced by the mean](slow-turn-multiplies-stall.md). The 12 runs passed again.

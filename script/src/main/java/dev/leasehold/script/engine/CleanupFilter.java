@@ -8,7 +8,6 @@ import dev.leasehold.script.graal.WriteRecorder.Write;
 import dev.leasehold.script.replay.FirstRun;
 import dev.leasehold.script.replay.FirstRun.Change;
 import dev.leasehold.script.replay.StepInput;
-import dev.leasehold.script.state.Node;
 import dev.leasehold.script.state.Numbers;
 import dev.leasehold.script.state.Transaction;
 import java.util.ArrayList;
@@ -184,17 +183,6 @@ final class CleanupFilter extends CleanupRecorder {
         });
   }
 
-  /**
-   * A copy of a container also differs from the probe's by what the code before the {@code finally}
-   * wrote there. Its changes are reported instead.
-   */
-  private boolean isCopyInCancellation(Write write) {
-    return write.originalValue instanceof Node
-        && write.value instanceof Node
-        && step.input instanceof StepInput.Cancel cancel
-        && cancel.stage() != StepInput.Cancel.Stage.CERTAIN;
-  }
-
   private void filterWrite(Location location, Write write, Allowance limits) {
     String key = location.key();
     List<Change> allowed = limits.getChanges(hashLocation(location.node().getId(), key));
@@ -219,9 +207,7 @@ final class CleanupFilter extends CleanupRecorder {
         key == null
             ? !isExcessive
                 && write.elements.stream().map(this::hashValue).allMatch(valueHashes::contains)
-            : write.value instanceof Number
-                || valueHashes.contains(valueHash)
-                || isCopyInCancellation(write);
+            : write.value instanceof Number || valueHashes.contains(valueHash);
     if (allowed.isEmpty() || !isAllowed) {
       CompensationFilter filter = step.hostAccess.compensationFilter;
       if (filter != null
