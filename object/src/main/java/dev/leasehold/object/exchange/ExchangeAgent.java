@@ -141,8 +141,14 @@ public final class ExchangeAgent {
    * or quarantined.
    */
   public void receiveStep(ExchangeHost host, String sender, byte[] step) {
+    if (needsRecovery(host)) {
+      createRecovery(host).recoverExchanges();
+    }
     switch (ExchangeMessage.CODEC.decode(step)) {
-      case ExchangeMessage.Reserve request -> createParticipant(host).handleReserve(request);
+      case ExchangeMessage.Reserve request -> createRecovery(host).receiveReserve(request);
+      case ExchangeMessage.CheckAttempt check -> createRecovery(host).answerCheck(sender, check);
+      case ExchangeMessage.AttemptEnded end -> createRecovery(host).endAttempt(end);
+      case ExchangeMessage.CheckCreation check -> createRecovery(host).answerCheck(check);
       case ExchangeMessage.CancelReservation release ->
           createParticipant(host).endReservations(release.id());
       case ExchangeMessage.Settle settlement -> createParticipant(host).handleSettle(settlement);
@@ -179,6 +185,7 @@ public final class ExchangeAgent {
   public boolean hasPendingTurn(ExchangeHost host) {
     return state != null
         && (state.isImportPending()
+            || needsRecovery(host)
             || state.peekReadyWaiter() != null
             || hasRunnableHook(host)
             || isReadyForDestruction(state, host));
@@ -189,6 +196,12 @@ public final class ExchangeAgent {
    */
   public boolean hasRunnableHook(ExchangeHost host) {
     return state != null && state.peekHook() != null && canRunHook(host);
+  }
+
+  private boolean needsRecovery(ExchangeHost host) {
+    return state != null
+        && state.getLastSequence() < host.getRecoveryTimeMicros()
+        && (!state.getExchanges().isEmpty() || state.hasReservationsOrWaiters());
   }
 
   private boolean canRunHook(ExchangeHost host) {
@@ -215,6 +228,10 @@ public final class ExchangeAgent {
       host.sendStep(
           requireNonNull(ledger.getHolder()),
           ExchangeMessage.CODEC.encode(new ExchangeMessage.AddImportedItem(ledger.getMoveCount())));
+      return;
+    }
+    if (needsRecovery(host)) {
+      createRecovery(host).recoverExchanges();
       return;
     }
     if (isReadyForDestruction(current, host)) {
@@ -372,6 +389,10 @@ public final class ExchangeAgent {
 
   private Initiator createInitiator(ExchangeHost host) {
     return new Initiator(objectId, ledger, getOrCreateState(), host);
+  }
+
+  private ExchangeRecovery createRecovery(ExchangeHost host) {
+    return new ExchangeRecovery(objectId, ledger, getOrCreateState(), host);
   }
 
   private Participant createParticipant(ExchangeHost host) {

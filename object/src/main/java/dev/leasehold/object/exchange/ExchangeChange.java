@@ -104,4 +104,8 @@ sealed interface ExchangeChange {
   /** Whether the object is destroyed as soon as it has no open work. */
   @Tag(18)
   record SetDestructionPending(boolean isPending) implements ExchangeChange {}
+
+  /** See {@link ExchangeRecovery}. */
+  @Tag(19)
+  record SkipSequences(long lastSequence) implements ExchangeChange {}
 }

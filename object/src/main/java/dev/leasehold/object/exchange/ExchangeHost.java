@@ -32,6 +32,12 @@ public interface ExchangeHost {
   long getWallTimeMillis();
 
   /**
+   * Returns the time of the latest restore or recovery in microseconds, or 0. It is above every
+   * sequence number of the undone history.
+   */
+  long getRecoveryTimeMicros();
+
+  /**
    * Passes {@code step} to {@link ExchangeAgent#receiveStep} of {@code target}: once, in order with
    * other steps, and also if the target does not exist.
    */

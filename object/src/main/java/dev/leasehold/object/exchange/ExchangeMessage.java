@@ -140,6 +140,23 @@ sealed interface ExchangeMessage {
   @Tag(12)
   record Retried(ExchangeId id) implements ExchangeMessage {}
 
+  /** Asks the initiator about an attempt from before a recovery. Unanswered while that is open. */
+  @Tag(13)
+  record CheckAttempt(ExchangeId id, int attempt) implements ExchangeMessage {}
+
+  /**
+   * Answers {@link CheckAttempt}. It has an effect only if the step that ended the attempt is lost.
+   *
+   * @param settlement the participant's share; null if it has none, or the attempt is not settling
+   */
+  @Tag(14)
+  record AttemptEnded(ExchangeId id, int attempt, @Nullable Settle settlement)
+      implements ExchangeMessage {}
+
+  /** Requests another {@link CreateResult}, which counts only if the first one is lost. */
+  @Tag(15)
+  record CheckCreation(ExchangeId id) implements ExchangeMessage {}
+
   /** Answers an {@link AddImportedItem} if the holder no longer exists. */
   @Tag(47)
   record ImportedItemRefused() implements ExchangeMessage {}

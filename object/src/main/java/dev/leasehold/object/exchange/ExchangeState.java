@@ -216,6 +216,15 @@ final class ExchangeState {
             .anyMatch(waiter -> waiter.isQueued() && waiter.request().id().equals(id));
   }
 
+  /** Returns the reservations and queued requests. */
+  Stream<ExchangeMessage.Reserve> streamRequests() {
+    return Stream.concat(
+        reservations.values().stream().flatMap(List::stream),
+        Stream.concat(blockedWaiters.stream(), readyWaiters.stream())
+            .filter(AddWaiter::isQueued)
+            .map(AddWaiter::request));
+  }
+
   /**
    * Returns the number of items that open exchanges may still bring or leave here, beyond the
    * unreserved ones.
@@ -332,6 +341,7 @@ final class ExchangeState {
             .add(request.id().sequence());
         lastSequence = Math.max(lastSequence, request.id().sequence());
       }
+      case ExchangeChange.SkipSequences skip -> lastSequence = skip.lastSequence();
       case AddVote(String participant, ExchangeMessage.Reserved vote) ->
           getExchange(vote.sequence())
               .votes

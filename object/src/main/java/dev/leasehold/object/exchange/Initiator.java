@@ -45,6 +45,9 @@ final class Initiator {
   private static final int OUTDATED_HOLDER_ATTEMPT_LIMIT = 1_000;
   private static final long OUTDATED_HOLDER_TIMEOUT_MILLIS = 300_000;
 
+  /** A recovery rounds an attempt number up past these bits, which skips those of lost attempts. */
+  static final int ATTEMPT_COUNT_MASK = 0xFFFF;
+
   /** The operation of a destruction that waited until the object was idle. No handler has ID 0. */
   static final OperationId PENDING_DESTRUCTION = new OperationId(0, 0);
 
@@ -73,11 +76,26 @@ final class Initiator {
 
   /** Records an attempt without legs, which can be aborted, and sends itself the retry. */
   void postponeExchange(OperationId operation) {
-    Exchange.Request request = createRequest(operation, Kind.PLAN, new byte[0]);
-    long sequence = request.id().sequence();
-    state.recordChange(new BeginAttempt(request, 1, 0, Plans.NO_LEGS));
+    postponeAttempt(
+        new BeginAttempt(createRequest(operation, Kind.PLAN, new byte[0]), 1, 0, Plans.NO_LEGS));
+  }
+
+  /** Makes an undecided exchange start again in a later turn, and its earlier votes stale. */
+  void restartAfterRecovery(Exchange exchange) {
+    cancelReservations(exchange, Set.of());
+    postponeAttempt(
+        new BeginAttempt(
+            exchange.request,
+            (exchange.attempt | ATTEMPT_COUNT_MASK) + 1,
+            exchange.planChangeCount,
+            exchange.legs));
+  }
+
+  private void postponeAttempt(BeginAttempt attempt) {
+    long sequence = attempt.request().id().sequence();
+    state.recordChange(attempt);
     state.recordChange(new SetPhase(sequence, Phase.RELEASED, 0));
-    participant.sendStep(objectId, new ExchangeMessage.Retry(sequence, 1));
+    participant.sendStep(objectId, new ExchangeMessage.Retry(sequence, attempt.attempt()));
   }
 
   void startCreate(
@@ -134,6 +152,9 @@ final class Initiator {
   }
 
   private Exchange.Request createRequest(OperationId operation, Kind kind, byte[] initRequest) {
+    if (state.getLastSequence() < host.getRecoveryTimeMicros()) {
+      new ExchangeRecovery(objectId, ledger, state, host).recoverExchanges();
+    }
     ExchangeId id = new ExchangeId(host.getWallTimeMillis(), objectId, state.getLastSequence() + 1);
     return new Exchange.Request(id, operation, kind, initRequest);
   }
@@ -264,7 +285,7 @@ final class Initiator {
 
   private void handleOutdatedHolder(Exchange exchange, String holder) {
     long ageMillis = host.getWallTimeMillis() - exchange.getId().startTimeMillis();
-    if (exchange.attempt > OUTDATED_HOLDER_ATTEMPT_LIMIT
+    if ((exchange.attempt & ATTEMPT_COUNT_MASK) > OUTDATED_HOLDER_ATTEMPT_LIMIT
         && ageMillis > OUTDATED_HOLDER_TIMEOUT_MILLIS) {
       rejectExchange(
           exchange,
@@ -424,7 +445,10 @@ final class Initiator {
   }
 
   void handleCreateResult(ExchangeMessage.CreateResult result) {
-    Exchange exchange = state.getExchange(result.sequence());
+    Exchange exchange = findInPhase(result.sequence(), Phase.CREATING);
+    if (exchange == null) {
+      return;
+    }
     if (result.failure() != null) {
       rejectExchange(exchange, result.failure().toFailure());
     } else {
@@ -433,8 +457,16 @@ final class Initiator {
   }
 
   void handleSettled(ExchangeMessage.Settled acknowledgement) {
-    Exchange exchange = state.getExchange(acknowledgement.sequence());
-    awaitSettlement(exchange, exchange.pendingReplyCount - 1);
+    Exchange exchange = findInPhase(acknowledgement.sequence(), Phase.SETTLING);
+    if (exchange != null) {
+      awaitSettlement(exchange, exchange.pendingReplyCount - 1);
+    }
+  }
+
+  /** After a recovery, an answer can be repeated, or belong to a decision that is lost. */
+  private @Nullable Exchange findInPhase(long sequence, Phase phase) {
+    Exchange exchange = state.findExchange(sequence);
+    return exchange != null && exchange.phase == phase ? exchange : null;
   }
 
   void abortExchanges(long handlerId) {

@@ -21,7 +21,9 @@ import dev.leasehold.protocol.asset.ObjectLeg;
 import dev.leasehold.protocol.asset.Transfer;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -83,7 +85,12 @@ final class Participant {
       state.recordChange(new DeferSettlement(settlement));
       return;
     }
-    for (ExchangeMessage.Settle next = settlement; next != null; next = findReadySettlement()) {
+    applySettlement(settlement);
+    applyReadySettlements();
+  }
+
+  private void applyReadySettlements() {
+    for (var next = findReadySettlement(); next != null; next = findReadySettlement()) {
       applySettlement(next);
     }
   }
@@ -110,6 +117,7 @@ final class Participant {
     Legs lockedShare = state.getLockedShare(settlement.id());
     List<byte[]> initEffects = state.getInitEffects();
     String player = state.findPlayer(settlement.id());
+    boolean isReserved = state.getReservingExchanges().contains(settlement.id());
     removeReservations(settlement.id());
     ObjectLeg.Creation creation = Plans.findCreation(lockedShare);
     if (creation != null) {
@@ -119,13 +127,32 @@ final class Participant {
     // A holder may learn of an exchange before its item does, and begin the next one. So an item
     // can get a move after its destruction, or before its creation has settled.
     if (host.objectExists() || state.getLock() != null) {
-      applyLegs(objectId, ledger, settlement);
-      recordSettlement(settlement, player);
+      ExchangeMessage.Settle covered = isReserved ? settlement : omitUncoveredLegs(settlement);
+      applyLegs(objectId, ledger, covered);
+      recordSettlement(covered, player);
     }
     if (lockedShare.destroysObject(objectId)) {
       destroyObject();
     }
     sendReply(settlement.id(), new ExchangeMessage.Settled(settlement.id().sequence()));
+  }
+
+  /** A giver whose reservation a recovery has undone gives only what it still has. */
+  private ExchangeMessage.Settle omitUncoveredLegs(ExchangeMessage.Settle settlement) {
+    List<DecidedMove> moves = new ArrayList<>(settlement.moves());
+    moves.removeIf(
+        decided ->
+            objectId.equals(decided.move().from()) && !ledger.hasItem(decided.move().item()));
+    List<Transfer> transfers = new ArrayList<>();
+    Map<String, Long> debits = new HashMap<>();
+    for (Transfer transfer : settlement.transfers()) {
+      if (!objectId.equals(transfer.from())
+          || debits.merge(transfer.currency(), transfer.amount(), Long::sum)
+              <= ledger.getBalance(transfer.currency())) {
+        transfers.add(transfer);
+      }
+    }
+    return new ExchangeMessage.Settle(settlement.id(), settlement.timeMillis(), moves, transfers);
   }
 
   void handleCreate(ExchangeMessage.Create request) {
@@ -179,6 +206,8 @@ final class Participant {
       host.discardObject();
     }
     removeReservations(id);
+    // Only a recovery can abort an exchange for whose item a settlement waits.
+    applyReadySettlements();
   }
 
   private void removeReservations(ExchangeId id) {

@@ -125,6 +125,11 @@ final class TestWorld {
     }
 
     @Override
+    public long getRecoveryTimeMicros() {
+      return 0;
+    }
+
+    @Override
     public boolean publishesLedger() {
       return false;
     }

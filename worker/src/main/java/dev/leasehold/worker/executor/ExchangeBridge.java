@@ -59,6 +59,11 @@ final class ExchangeBridge implements ExchangeHost {
   }
 
   @Override
+  public long getRecoveryTimeMicros() {
+    return turn.getActivation().registration.getSettings().eventNumberOffset();
+  }
+
+  @Override
   public void sendStep(String target, byte[] step) {
     turn.sendMessage(
         List.of(target),
