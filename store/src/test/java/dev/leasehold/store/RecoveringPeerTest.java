@@ -29,4 +29,21 @@ class RecoveringPeerTest {
       cluster.waitUntil(() -> !isDataLossAccepted.getAsBoolean());
     }
   }
+
+  @Test
+  void peerForgetsTheLossOfADeadSurvivorOnceEveryGroupHasContinued(@TempDir Path directory)
+      throws Exception {
+    try (StoreFixture cluster = new StoreFixture(directory, 1, "a", "b", "c")) {
+      cluster.startNodes("a", "b", "c");
+      cluster.waitUntilReady();
+      cluster.stopNodes("a");
+      DataDirectory.declareNodesLost(directory.resolve("a"), List.of());
+      cluster.startNodes("a");
+      BooleanSupplier isDataLossAccepted = cluster.nodes.get("b")::isDataLossAccepted;
+      cluster.waitUntil(isDataLossAccepted::getAsBoolean);
+
+      cluster.stopNodes("a");
+      cluster.waitUntil(() -> !isDataLossAccepted.getAsBoolean());
+    }
+  }
 }

@@ -64,15 +64,18 @@ final class MembershipWriter {
   /**
    * Starts the write that is due, if none is in progress. Returns whether it creates the cluster,
    * and with it a replica of every group on this node.
+   *
+   * @param isLossRecorded whether the node is ready, and the groups have logged its data loss
    */
-  boolean updateDirectory(NodeStatus localStatus, boolean isReady) {
+  boolean updateDirectory(NodeStatus localStatus, boolean isLossRecorded) {
     if (!directoryWrite.isDone()) {
       return false;
     }
 
     boolean clusterExists =
         hasJoined() || transport.listStatuses().stream().anyMatch(NodeStatus::hasJoined);
-    boolean isRecovered = isReady && directory.isDataLossAccepted() && !hasLostVoter(localStatus);
+    boolean isRecovered =
+        isLossRecorded && directory.isDataLossAccepted() && !hasLostVoter(localStatus);
     if (clusterExists
         ? membership.listMembers().equals(savedMembers) && !isRecovered
         : !admission.shouldCreateCluster(transport.listStatuses())) {

@@ -48,7 +48,10 @@ public final class NodeCoordinator implements PeerTransport.Handler {
   private final PeerTransport transport;
   private final DiskSpace diskSpace;
 
-  /** The peers whose latest status, however old, reported an accepted data loss. */
+  /**
+   * The peers whose latest status reported an accepted data loss. One that has stopped stays until
+   * the groups have recorded the loss.
+   */
   private final Set<String> recoveringPeerNames = ConcurrentHashMap.newKeySet();
 
   private final Map<Integer, DiskStatus> groupDisks = new ConcurrentHashMap<>();
@@ -59,6 +62,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
   private final ReplicaReconciler reconciler;
   private final Map<Integer, ReplicaSupervisor> supervisors = new TreeMap<>();
 
+  private final LeaderStability leaderStability;
   private Reachability reachability = Reachability.NONE;
   private List<StoreMember> placedMembers = List.of();
   private List<String> announcedAddresses = List.of();
@@ -89,6 +93,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
             () -> diskSpace.getFreeBytes() / config.shardCount());
     membership = new Membership(config, directory.getSavedMembers());
     directory.getLostNames().forEach(membership::removeMember);
+    leaderStability = new LeaderStability(config.listGroupIds());
     admission = new ClusterAdmission(config, fatalErrorHandler);
     membershipWriter =
         new MembershipWriter(config, directory, context, membership, admission, fatalErrorHandler);
@@ -265,7 +270,11 @@ public final class NodeCoordinator implements PeerTransport.Handler {
     reachability = measureReachability();
     NodeStatus status = getLocalStatus();
     status.replicas().forEach(this::updateGroupDisk);
-    if (membershipWriter.updateDirectory(status, isReady)) {
+    boolean isLossRecorded = checkLossRecorded(status);
+    if (isLossRecorded) {
+      recoveringPeerNames.removeIf(name -> transport.findStatus(name) == null);
+    }
+    if (membershipWriter.updateDirectory(status, isReady && isLossRecorded)) {
       supervisors.values().forEach(ReplicaSupervisor::assignReplica);
     }
     if (membershipWriter.hasJoined()) {
@@ -288,6 +297,17 @@ public final class NodeCoordinator implements PeerTransport.Handler {
     reconciler.updateDrainState(status.replicas());
     transport.maintainConnections(peerAddresses);
     loop.schedule(MAINTENANCE_INTERVAL_NANOS, this::runMaintenance);
+  }
+
+  /** Returns whether every group has had the time to log an accepted data loss. */
+  private boolean checkLossRecorded(NodeStatus localStatus) {
+    if (!isDataLossAccepted()) {
+      leaderStability.reset();
+      return false;
+    }
+    return leaderStability.checkLeaders(
+        Stream.concat(Stream.of(localStatus), transport.listStatuses().stream()).toList(),
+        loop.getNanoTime());
   }
 
   private void markCorruptCopiesRecovered() {
