@@ -8,6 +8,7 @@ import dev.leasehold.protocol.CallIds;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ObjectRequest;
+import dev.leasehold.protocol.release.RuntimeTypes;
 import dev.leasehold.protocol.shard.CallKey;
 import dev.leasehold.protocol.shard.GatewayMessage.CallMode;
 import dev.leasehold.protocol.shard.GatewayMessage.CallRequest;
@@ -187,7 +188,18 @@ final class ForwardedCall {
         call.digest(),
         (int) Math.ceilDiv(getRemainingNanos(nowNanos), NANOS_PER_MILLI),
         planVersion,
-        ObjectRequest.CODEC.encode(call.request()));
+        ObjectRequest.CODEC.encode(call.request()),
+        beginsNoChain());
+  }
+
+  /** An operator's repair, or a call of a runtime object that ends or keeps up earlier work. */
+  private boolean beginsNoChain() {
+    return switch (call.request()) {
+      case ObjectRequest.Edit _, ObjectRequest.CancelHandler _ -> true;
+      case ObjectRequest.Invoke _ -> call.objectId().startsWith(RuntimeTypes.PREFIX);
+      case ObjectRequest.InvokeForGateway invoke -> !invoke.function().equals("open");
+      default -> false;
+    };
   }
 
   /** Returns whether the latest attempt only looked for the client's spelling of the call ID. */

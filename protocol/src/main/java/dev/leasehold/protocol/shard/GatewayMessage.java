@@ -48,6 +48,7 @@ public sealed interface GatewayMessage extends Message {
    * @param timeoutMillis after this time the leader answers {@link Verdict#UNAVAILABLE} if it can
    *     still withdraw the call
    * @param settingsVersion if the shard's version is lower, the call waits for the newer settings
+   * @param beginsNoChain whether the shard admits the call while its message storage is full
    */
   record CallRequest(
       long requestId,
@@ -57,7 +58,8 @@ public sealed interface GatewayMessage extends Message {
       long digest,
       int timeoutMillis,
       long settingsVersion,
-      byte[] payload) {}
+      byte[] payload,
+      boolean beginsNoChain) {}
 
   /** The answer to a request; {@code reply} is the worker's reply, and empty for other verdicts. */
   record CallResponse(long requestId, Verdict verdict, byte[] reply) {}

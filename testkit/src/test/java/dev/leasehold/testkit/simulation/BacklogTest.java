@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.object.ObjectReply;
+import dev.leasehold.protocol.object.ObjectRequest;
+import dev.leasehold.protocol.shard.GatewayMessage.CallMode;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.store.shard.state.MessageTable;
@@ -164,6 +166,28 @@ class BacklogTest {
     cluster.sendRequest(0, new ShardRequest.ReserveIds(List.of(SINK), false));
     runLoad("tick", 4);
     assertThat(sumCounts(List.of("box/healthy"))).isGreaterThan(initialCount + 20);
+  }
+
+  @Test
+  void fullMessageStorageAdmitsWritesThatBeginNoChain() {
+    startCluster(1);
+    startRoots(List.of("box/other"), "none", "[]");
+    cluster.freeDiskBytes = -4;
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(
+            List.of(
+                cluster.submitCall("box/other", "start", "{}"),
+                cluster.submitRequest(
+                    "box/other", CallMode.WRITE, new ObjectRequest.CancelHandler(99)),
+                cluster.submitRequest(
+                    "box/other", CallMode.WRITE, new ObjectRequest.Edit(99, new byte[] {'{', '}'})),
+                cluster.submitCall("leasehold-feed/news", "claim", "{\"group\":\"all\"}")))
+        .map(
+            reply ->
+                cluster.waitFor(reply) instanceof ObjectReply.Failure failure
+                    && failure.code() == ErrorCode.OVERLOADED)
+        .containsExactly(true, false, false, false);
   }
 
   @Test

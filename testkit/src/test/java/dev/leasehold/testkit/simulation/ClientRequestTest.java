@@ -318,7 +318,8 @@ class ClientRequestTest {
                       call.digest(),
                       call.timeoutMillis(),
                       cluster.getSettings().version(),
-                      ObjectRequest.CODEC.encode(call.request())))));
+                      ObjectRequest.CODEC.encode(call.request()),
+                      /* beginsNoChain= */ false))));
     }
 
     @Override
