@@ -3,13 +3,9 @@ package dev.leasehold.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.store.log.SegmentFault;
-import dev.leasehold.store.node.NodeCoordinator;
 import dev.leasehold.store.peer.ReplicaStatus;
 import dev.leasehold.store.shard.leader.ShardContext;
-import dev.leasehold.store.storage.DiskSpace;
 import dev.leasehold.store.storage.DurableFiles;
-import java.io.File;
-import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -78,7 +74,7 @@ class DiskFaultTest {
   @Test
   void leaderWithLittleFreeSpaceTruncatesLogThatStoppedFollowerNeeds() throws Exception {
     cluster.stopNodes("c");
-    setFreeBytes("a", 3 << 20);
+    cluster.setFreeBytes("a", 3 << 20);
     Path snapshots = directory.resolve("a/groups/shard-0/snapshots");
     Set<String> snapshotNames = new HashSet<>();
     Random random = new Random(1);
@@ -105,27 +101,12 @@ class DiskFaultTest {
 
   @Test
   void leaderLimitsItsShardToTheFreeSpaceOfAMajority() throws Exception {
-    setFreeBytes("a", 1L << 50);
-    setFreeBytes("b", 20_000_000);
-    setFreeBytes("c", 10_000_000);
+    cluster.setFreeBytes("a", 1L << 50);
+    cluster.setFreeBytes("b", 20_000_000);
+    cluster.setFreeBytes("c", 10_000_000);
     ShardContext leader = cluster.contexts.get("a/0");
     cluster.waitUntil(() -> leader.freeDiskBytes().getAsLong() == 20_000_000);
     assertThat(leader.isDiskSpaceLow().getAsBoolean()).isTrue();
-  }
-
-  /** Mounting a small file system would need privileges, so this replaces the measured file. */
-  private void setFreeBytes(String name, long freeBytes) throws ReflectiveOperationException {
-    Field coordinator = StoreNode.class.getDeclaredField("coordinator");
-    Field measuredFile = DiskSpace.class.getDeclaredField("directory");
-    Field.setAccessible(new Field[] {coordinator, measuredFile}, true);
-    measuredFile.set(
-        ((NodeCoordinator) coordinator.get(cluster.nodes.get(name))).getDiskSpace(),
-        new File(directory.toString()) {
-          @Override
-          public long getUsableSpace() {
-            return freeBytes;
-          }
-        });
   }
 
   @Test

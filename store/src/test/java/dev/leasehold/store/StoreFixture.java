@@ -2,15 +2,19 @@ package dev.leasehold.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.store.node.NodeCoordinator;
 import dev.leasehold.store.peer.ReplicaStatus;
 import dev.leasehold.store.shard.leader.ShardContext;
+import dev.leasehold.store.storage.DiskSpace;
 import dev.leasehold.store.storage.DurableFiles;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.machine.Polling;
 import dev.leasehold.transport.netty.NettyEventLoop;
 import dev.leasehold.transport.netty.NettyNetwork;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.File;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.ByteBuffer;
@@ -120,6 +124,21 @@ final class StoreFixture implements AutoCloseable {
     for (String name : names) {
       startNode(createConfig(name, "test", true));
     }
+  }
+
+  /** Mounting a small file system would need privileges, so this replaces the measured file. */
+  void setFreeBytes(String name, long freeBytes) throws ReflectiveOperationException {
+    Field coordinator = StoreNode.class.getDeclaredField("coordinator");
+    Field measuredFile = DiskSpace.class.getDeclaredField("directory");
+    Field.setAccessible(new Field[] {coordinator, measuredFile}, true);
+    measuredFile.set(
+        ((NodeCoordinator) coordinator.get(nodes.get(name))).getDiskSpace(),
+        new File(directory.toString()) {
+          @Override
+          public long getUsableSpace() {
+            return freeBytes;
+          }
+        });
   }
 
   void stopNodes(String... names) {

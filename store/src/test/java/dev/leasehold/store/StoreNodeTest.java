@@ -330,6 +330,37 @@ class StoreNodeTest {
     cluster.appendElements(1);
   }
 
+  @Test
+  void removalDoesNotWaitForANewVoterWithAFullDisk() throws Exception {
+    startCluster(1, "a", "b", "c");
+    for (String name : List.of("d", "e")) {
+      cluster.assignAddress(name);
+      cluster.startNodes(name);
+    }
+    cluster.waitUntil(() -> listReplicaNodes().equals(List.of("a", "b", "e")));
+    String removedName = "a";
+    // The placement's next choice for shard 0.
+    String fullName = "d";
+    // A file at the path of the replica's directory makes every write fail.
+    Path replicaDirectory = directory.resolve(fullName + "/groups/shard-0");
+    cluster.waitUntil(() -> !Files.exists(replicaDirectory));
+    Files.createDirectories(replicaDirectory.getParent());
+    Files.createFile(replicaDirectory);
+    for (String name : cluster.nodes.keySet()) {
+      cluster.setFreeBytes(name, name.equals(fullName) ? 0 : 1L << 50);
+    }
+
+    try (StoreMaintenance maintenance =
+        new StoreMaintenance(
+            cluster.network,
+            List.copyOf(cluster.addresses.values()),
+            StoreFixture.TIMEOUT,
+            _ -> {})) {
+      maintenance.removeNode(removedName);
+    }
+    cluster.appendElements(1);
+  }
+
   private List<String> listReplicaNodes() {
     return cluster.nodes.keySet().stream()
         .filter(name -> cluster.nodes.get(name).getGroupIds().contains(0))

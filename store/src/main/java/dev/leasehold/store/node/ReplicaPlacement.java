@@ -64,19 +64,28 @@ final class ReplicaPlacement {
   /**
    * Returns the voters that the group should have next. While it has a removed voter, they are
    * chosen among the running nodes if there are enough, so that the removal waits for no other
-   * node.
+   * node. Those for which {@code hasSpace} holds are preferred in the same way.
    */
-  List<String> chooseTargetNames(int groupId, List<String> voters, Predicate<String> isRunning) {
+  List<String> chooseTargetNames(
+      int groupId, List<String> voters, Predicate<String> isRunning, Predicate<String> hasSpace) {
     List<String> names = getReplicaNames(groupId);
-    if (names.stream().allMatch(isRunning)
-        || members.stream()
-            .noneMatch(member -> member.isRemoved() && voters.contains(member.name()))) {
+    if (members.stream()
+        .noneMatch(member -> member.isRemoved() && voters.contains(member.name()))) {
       return names;
     }
-    List<String> runningNames =
-        new ReplicaPlacement(
-                groupIds, members.stream().filter(member -> isRunning.test(member.name())).toList())
-            .getReplicaNames(groupId);
-    return runningNames.size() == names.size() ? runningNames : names;
+    for (Predicate<String> isUsable : List.of(isRunning.and(hasSpace), isRunning)) {
+      if (names.stream().allMatch(isUsable)) {
+        return names;
+      }
+      List<String> usableNames =
+          new ReplicaPlacement(
+                  groupIds,
+                  members.stream().filter(member -> isUsable.test(member.name())).toList())
+              .getReplicaNames(groupId);
+      if (usableNames.size() == names.size()) {
+        return usableNames;
+      }
+    }
+    return names;
   }
 }

@@ -1,6 +1,7 @@
 package dev.leasehold.store.node;
 
 import dev.leasehold.protocol.shard.Frame;
+import dev.leasehold.store.peer.DiskStatus;
 import dev.leasehold.store.peer.PeerMessage.NodeStatus;
 import dev.leasehold.store.peer.PeerTransport;
 import dev.leasehold.store.peer.ReplicaStatus;
@@ -195,7 +196,8 @@ final class ReplicaReconciler {
         placement.chooseTargetNames(
             groupId,
             status.voters(),
-            name -> name.equals(nodeName) || transport.findStatus(name) != null),
+            name -> name.equals(nodeName) || transport.findStatus(name) != null,
+            name -> hasSpace(name, groupId)),
         transport::isReachable,
         name -> transport.hasCurrentReplica(name, groupId))) {
       case RebalancingStep.None _ -> {}
@@ -206,6 +208,13 @@ final class ReplicaReconciler {
         }
       }
     }
+  }
+
+  /** Returns false for a peer that needs a copy of the group and is low on disk space. */
+  private boolean hasSpace(String name, int groupId) {
+    NodeStatus peer = transport.findStatus(name);
+    DiskStatus disk = peer == null || peer.hasCurrentReplica(groupId) ? null : peer.disk();
+    return disk == null || !disk.isLow();
   }
 
   /** The random extra rounds keep two leaders from repeatedly moving at the same time. */
