@@ -10,4 +10,4 @@
 
 **Cost.** Those pings. One large call still delays the search by 1 s per 32 KB, because nothing confirms a part of a message.
 
-**Test.** `failover.test.js`, for the JavaScript library.
+**Tests.** `failover.test.js`, `RetryTest` and `ClientTest.cs`.

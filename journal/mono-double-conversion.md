@@ -1,4 +1,4 @@
-# Mono changes the last digit of some doubles
+# Mono changed the last digit of some doubles
 
 **Found by** a model testing clients.
 
@@ -6,9 +6,10 @@
 
 **Cause.** Mono 6.8 converts inexactly, also without the client or Json.NET. Of 200,000 values, `double.Parse` was wrong for 72, and the format `R` for 30.
 
-**Fix.** None. The format `G17` wrote all 200,000 correctly, but does not correct the parser, and writes 0.1 with 17 digits, so arguments
-that fit today would exceed the size limit. A complete fix needs a decimal parser of its own in the client.
+**Fix.** The client rounds each received fraction itself, with `BigInteger` (`DoubleParser`). It also parses the text that it is about to send, and
+writes 17 digits if that denotes another double. Always writing 17 digits would make arguments that fit today exceed the size limit.
+94,000 values, among them every power of two and its predecessor, agreed with Node.js in both directions.
 
-**Cost.** None.
+**Cost.** A division of large integers for each double, which was not timed. `mcs` needs `-reference:System.Numerics`.
 
-**Test.** `ClientsClusterTest.csharpClientPreservesDoubles` is expected to fail.
+**Test.** `PreservesDoubles` in `ClientTest.cs`.

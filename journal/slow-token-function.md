@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `failover.test.js`, for the JavaScript library.
+**Tests.** `failover.test.js`, `RetryTest` and `ClientTest.cs`.

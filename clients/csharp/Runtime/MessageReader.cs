@@ -5,16 +5,21 @@ using Newtonsoft.Json;
 
 namespace Leasehold
 {
-    /// <summary>Preserves unpaired surrogates, which the base class replaces with U+FFFD, so that keys become equal.</summary>
+    /// <summary>
+    /// Preserves unpaired surrogates, which the base class replaces with U+FFFD, so that keys become equal, and the
+    /// last digit of doubles.
+    /// </summary>
     internal sealed class MessageReader : JsonTextReader
     {
+        private static readonly char[] NumberStarts = "-0123456789".ToCharArray();
+
         private readonly string text;
         private readonly bool mayHaveEscapedSurrogate;
 
-        /// <summary>The index after the closing quote of the latest string or key.</summary>
+        /// <summary>The index after the latest string, key or number.</summary>
         private int endIndex;
 
-        private string exactString;
+        private object exactValue;
 
         public MessageReader(string text) : base(new StringReader(text))
         {
@@ -25,18 +30,32 @@ namespace Leasehold
             MaxDepth = null;
         }
 
-        public override object Value => exactString ?? base.Value;
+        public override object Value => exactValue ?? base.Value;
 
         public override bool Read()
         {
-            exactString = null;
+            exactValue = null;
             if (!base.Read()) return false;
-            if (mayHaveEscapedSurrogate && (TokenType == JsonToken.String || TokenType == JsonToken.PropertyName))
+            if (TokenType == JsonToken.String || TokenType == JsonToken.PropertyName)
             {
+                string literal = ReadStringLiteral();
                 // Each escape sequence of JSON has the same meaning here.
-                exactString = Regex.Unescape(ReadStringLiteral());
+                if (mayHaveEscapedSurrogate) exactValue = Regex.Unescape(literal);
+            }
+            else if (TokenType == JsonToken.Integer || TokenType == JsonToken.Float)
+            {
+                string literal = ReadNumberLiteral();
+                if (TokenType == JsonToken.Float) exactValue = DoubleParser.ParseLiteral(literal);
             }
             return true;
+        }
+
+        private string ReadNumberLiteral()
+        {
+            int startIndex = text.IndexOfAny(NumberStarts, endIndex);
+            endIndex = startIndex;
+            while (endIndex < text.Length && "0123456789+-.eE".IndexOf(text[endIndex]) >= 0) endIndex++;
+            return text.Substring(startIndex, endIndex - startIndex);
         }
 
         /// <summary>Returns the source of the next string or key, without its quotes.</summary>

@@ -19,11 +19,9 @@ internal static class ClientTest
 
     private static void Main(string[] args) => MainThreadContext.RunUntilComplete(async () =>
     {
-        if (args.Contains("--doubles"))
-        {
-            await PreservesDoubles();
-            return;
-        }
+        await PreservesDoubles();
+        await UsesTokenThatArrivesAfterItsConnectionHasClosed();
+        await LeavesSilentWorkerWhileSendingCalls();
         await ReportsTypedErrors();
         await RefusesUnpairedSurrogatesInIds();
         ConvertsKeysThatResembleMetadata();
@@ -41,11 +39,50 @@ internal static class ClientTest
         {
             // A query does not create its object.
             await client.CallAsync("visitor/cs-doubles", "emitAndRevoke");
-            foreach (long bits in new[] { 4633453844206807944, 4630644972081881273 })
+            var random = new Random(1);
+            double[] values = new[] { 4633453844206807944, 4630644972081881273 }.Select(BitConverter.Int64BitsToDouble)
+                .Concat(new[] { double.Epsilon, double.MinValue, 1e23, 0.1, 0 })
+                .Concat(Enumerable.Range(0, 10000).Select(_ => (random.NextDouble() - 0.5) * Math.Pow(10, random.Next(-320, 308))))
+                .ToArray();
+            double[] echoes = (await client.CallAsync("visitor/cs-doubles", "echo", values)).ConvertTo<double[]>();
+            for (int index = 0; index < values.Length; index++) AssertEqual(values[index], echoes[index]);
+        }
+    }
+
+    private static async Task UsesTokenThatArrivesAfterItsConnectionHasClosed()
+    {
+        var tokens = new List<TaskCompletionSource<string>>();
+        Func<Task<string>> getToken = () =>
+        {
+            tokens.Add(new TaskCompletionSource<string>());
+            return tokens.Last().Task;
+        };
+        using (var proxy = new TcpProxy(Urls[0]))
+        using (var client = new LeaseholdClient(proxy.Urls, getToken, new ClientOptions { PingInterval = TimeSpan.FromSeconds(5) }))
+        {
+            await WaitUntil(() => tokens.Count > 0);
+            proxy.CloseConnections();
+            await WaitUntil(() => tokens.Count > 1);
+            tokens[0].SetResult(AdminToken);
+            await AssertResult(1, client.CallAsync("counter/cs-late-token", "add"));
+        }
+    }
+
+    private static async Task LeavesSilentWorkerWhileSendingCalls()
+    {
+        using (var proxy = new TcpProxy(Urls[0]))
+        using (var client = new LeaseholdClient(proxy.Urls, AdminToken))
+        {
+            await client.CallAsync("counter/cs-busy", "add");
+            proxy.SilenceConnections();
+            var calls = new List<Task<CallResult>> { client.CallAsync("counter/cs-busy", "add") };
+            // These bytes arrive faster than the slowest upload for which the client allows.
+            while (!calls[0].IsCompleted)
             {
-                CallResult echo = await client.CallAsync("visitor/cs-doubles", "echo", BitConverter.Int64BitsToDouble(bits));
-                AssertEqual(bits, BitConverter.DoubleToInt64Bits(echo.ConvertTo<double>()));
+                calls.Add(client.CallAsync("counter/cs-busy", "getCount", new string('x', 4000)));
+                await Task.Delay(20);
             }
+            await AssertResult(2, calls[0]);
         }
     }
 

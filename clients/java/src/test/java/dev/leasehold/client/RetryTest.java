@@ -66,6 +66,7 @@ class RetryTest {
   private volatile long sleptMillis;
   private volatile boolean dropsNextCall;
   private volatile boolean silencesNextCall;
+  private final List<Channel> channels = new CopyOnWriteArrayList<>();
   private URI url;
   private LeaseholdClient client;
 
@@ -80,6 +81,7 @@ class RetryTest {
                   @Override
                   protected void initChannel(Channel channel) {
                     connectionCount.incrementAndGet();
+                    channels.add(channel);
                     channel
                         .pipeline()
                         .addLast(
@@ -373,6 +375,42 @@ class RetryTest {
   }
 
   @Test
+  void leavesSilentGatewayWhileSendingCalls() throws Exception {
+    try (LeaseholdClient defaultClient =
+        LeaseholdClient.builder(List.of(url), () -> "token").build()) {
+      silencesNextCall = true;
+      CompletableFuture<CallResult> first = defaultClient.callAsync("orc/1", "hit", null);
+      // These bytes arrive faster than the slowest upload for which the client allows.
+      while (!first.isDone()) {
+        var unused = defaultClient.callAsync("orc/1", "hit", "x".repeat(4000));
+        Thread.sleep(20);
+      }
+      assertThat(first).isCompleted();
+    }
+  }
+
+  @Test
+  void usesTokenThatArrivesAfterItsConnectionHasClosed() throws Exception {
+    BlockingQueue<CompletableFuture<String>> tokens = new LinkedBlockingQueue<>();
+    try (LeaseholdClient slowClient =
+        LeaseholdClient.builder(
+                List.of(url),
+                () -> {
+                  CompletableFuture<String> token = new CompletableFuture<>();
+                  tokens.add(token);
+                  return token.orTimeout(1, TimeUnit.MINUTES).join();
+                })
+            .pingInterval(Duration.ofSeconds(10))
+            .build()) {
+      CompletableFuture<String> firstToken = tokens.take();
+      group.submit(() -> channels.forEach(Channel::close)).sync();
+      assertThat(tokens.poll(20, TimeUnit.SECONDS)).as("the next connection's request").isNotNull();
+      firstToken.complete("token");
+      assertThat(slowClient.callAsync("orc/1", "hit", null)).succeedsWithin(20, TimeUnit.SECONDS);
+    }
+  }
+
+  @Test
   void refusesSubscriptionToIdThatCannotBeSent() {
     assertThatThrownBy(() -> client.subscribe("room/" + (char) 0xD83D, _ -> {}))
         .hasMessageContaining("unpaired surrogate");
@@ -380,6 +418,8 @@ class RetryTest {
 
   @Test
   void acceptsUnlimitedTimeout() {
+    // A new connection would also send a call whose submission had thrown.
+    client.call("orc/1", "hit", null);
     CallOptions options = CallOptions.DEFAULTS.withTimeout(ChronoUnit.FOREVER.getDuration());
     assertThat(client.callAsync("orc/1", "hit", null, options))
         .succeedsWithin(10, TimeUnit.SECONDS);

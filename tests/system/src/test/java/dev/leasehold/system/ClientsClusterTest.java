@@ -51,7 +51,6 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The client libraries, tokens and console on a real cluster. The tests that kill a worker run
@@ -188,14 +187,6 @@ class ClientsClusterTest {
     runNodeTest("openapi.test.js");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Mono converts some doubles to and from text inexactly",
-      withExceptions = AssertionError.class)
-  void csharpClientPreservesDoubles() throws Exception {
-    runProgram("mono", compileCsharpTest(), "--doubles");
-  }
-
   private static String compileCsharpTest() throws Exception {
     Path home = Path.of(System.getProperty("leasehold.home"));
     String program = directory.resolve("ClientTest.exe").toString();
@@ -203,6 +194,7 @@ class ClientsClusterTest {
         "mcs",
         "-warnaserror",
         "-out:" + program,
+        "-reference:System.Numerics",
         "-reference:/usr/lib/cli/Newtonsoft.Json-5.0/Newtonsoft.Json.dll",
         "-recurse:" + home.resolve("clients/csharp/Runtime/*.cs"),
         "-recurse:" + home.resolve("tests/system/src/test/csharp/*.cs"));
