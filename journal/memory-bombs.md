@@ -18,7 +18,7 @@ under the limit to a full heap. Under the serial collector, suspended handlers e
 Allocation alone cannot replace the reading, because a correct turn may produce gigabytes of garbage. So the worker forces
 a collection, but only on suspicion: one built-in has allocated a quarter of the heap without a poll, or the reading plus
 the suspect's allocations passes 80%. That also keeps garbage from failing a correct turn. A forced collection is a full
-one; its pause on a heap of many gigabytes is not measured, and may cost the worker its leases.
+one; the worker [announces its pause](forced-collection-outlasts-lease.md).
 
 `MemoryBombTest` runs 13 bombs beside a thread that allocates steadily and must never fail.
 

@@ -116,6 +116,7 @@ public final class WorkerNode implements AutoCloseable {
     WorkerNode node =
         new WorkerNode(config, network, leaseNetwork, releaseSource, meters, scriptLog);
     node.leaseRenewer.start();
+    HeapUsage.addPauseListener(node.leaseRenewer);
     for (int index = 0; index < config.executorCount(); index++) {
       node.startExecutor();
     }
@@ -243,6 +244,7 @@ public final class WorkerNode implements AutoCloseable {
     isClosed = true;
     streamExecutors().forEach(ObjectExecutor::close);
     executors.forEach(WorkerNode::closeResources);
+    HeapUsage.removePauseListener(leaseRenewer);
     leaseRenewer.close();
     leaseLoop.close();
     background.shutdown();

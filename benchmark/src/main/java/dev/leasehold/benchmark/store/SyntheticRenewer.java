@@ -60,6 +60,7 @@ final class SyntheticRenewer implements Link.Listener {
                 new WorkerMessage.Renew(
                     System.nanoTime(),
                     /* requestedNanos= */ 0,
+                    /* pauseNanos= */ 0,
                     List.of(
                         new WorkerMessage.ExecutorLoad(registrationId, /* loadPermille= */ 0))));
           }

@@ -74,12 +74,15 @@ public sealed interface WorkerMessage extends Message {
    *
    * @param sendTimeNanos returned in {@link Renewed}
    * @param requestedNanos the duration that the link's recent round trips require
+   * @param pauseNanos for how long a collection that is about to begin may stop the worker, or 0.
+   *     It delays the expiry, and does not extend the lease.
    */
   @Tag(13)
-  record Renew(long sendTimeNanos, long requestedNanos, List<ExecutorLoad> executors)
+  record Renew(
+      long sendTimeNanos, long requestedNanos, long pauseNanos, List<ExecutorLoad> executors)
       implements WorkerMessage {
     public Renew withExecutors(List<ExecutorLoad> subset) {
-      return new Renew(sendTimeNanos, requestedNanos, subset);
+      return new Renew(sendTimeNanos, requestedNanos, pauseNanos, subset);
     }
   }
 

@@ -5,6 +5,11 @@ import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
 import java.lang.management.MemoryUsage;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 
 /** Measures the heap of this process. Thread-safe. */
 public final class HeapUsage {
@@ -29,10 +34,52 @@ public final class HeapUsage {
    */
   private static final int RESULT_LIFETIME_FACTOR = 20;
 
+  /** About 1 s per GiB. Eight processors needed a quarter of that for small objects. */
+  private static final long MAX_PAUSE_NANOS_PER_BYTE = 1;
+
+  /** Scripts allocate during the wait for a listener, so it gets only this part of the pause. */
+  private static final int ANNOUNCEMENT_TIMEOUT_DIVISOR = 100;
+
+  private static final List<PauseListener> PAUSE_LISTENERS = new CopyOnWriteArrayList<>();
+
+  /** Learns of each forced collection, which stops all threads. */
+  public interface PauseListener {
+    /** The collection begins when the result completes, or after a short timeout. */
+    Future<?> announcePause(long maxPauseNanos);
+
+    void endPause();
+  }
+
   private static long fullUntilNanos = System.nanoTime();
   private static long reachableBytes;
 
   private HeapUsage() {}
+
+  public static void addPauseListener(PauseListener listener) {
+    PAUSE_LISTENERS.add(listener);
+  }
+
+  public static void removePauseListener(PauseListener listener) {
+    PAUSE_LISTENERS.remove(listener);
+  }
+
+  /** Forces a full collection. */
+  static synchronized void collectGarbage() {
+    long maxPauseNanos = Runtime.getRuntime().totalMemory() * MAX_PAUSE_NANOS_PER_BYTE;
+    for (PauseListener listener : PAUSE_LISTENERS) {
+      try {
+        listener
+            .announcePause(maxPauseNanos)
+            .get(maxPauseNanos / ANNOUNCEMENT_TIMEOUT_DIVISOR, TimeUnit.NANOSECONDS);
+      } catch (TimeoutException | ExecutionException _) {
+        // An exhausted heap is worse than an unannounced pause.
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+      }
+    }
+    System.gc();
+    PAUSE_LISTENERS.forEach(PauseListener::endPause);
+  }
 
   /**
    * Returns the size of the objects that have survived a collection or were too large for the young
@@ -80,7 +127,7 @@ public final class HeapUsage {
     if ((startNanos - fullUntilNanos < 0 ? reachableBytes : 0) > limitBytes) {
       return true;
     }
-    System.gc();
+    collectGarbage();
     reachableBytes = getRetainedBytes();
     boolean isFull = reachableBytes > limitBytes;
     fullUntilNanos =

@@ -103,7 +103,7 @@ final class StepMeter {
       nextPoll = null;
       allocatedBytesAtPoll = allocatedBytes;
     } else if (allocatedBytes - allocatedBytesAtPoll > HeapUsage.MAX_BYTES / 4) {
-      System.gc();
+      HeapUsage.collectGarbage();
       allocatedBytesAtPoll = allocatedBytes - HeapUsage.MAX_BYTES / 8;
     }
   }

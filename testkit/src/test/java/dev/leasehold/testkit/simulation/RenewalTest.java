@@ -2,11 +2,15 @@ package dev.leasehold.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.protocol.object.ObjectRequest;
+import dev.leasehold.protocol.shard.GatewayMessage.CallMode;
 import dev.leasehold.store.group.GroupHost;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What the renewal connection shows, and what it costs. */
 class RenewalTest extends ScriptedClusterTestBase {
@@ -16,7 +20,7 @@ class RenewalTest extends ScriptedClusterTestBase {
     super(
         """
         import { defineObject } from "leasehold";
-        export default defineObject({ methods: { touch() {} } });
+        export default defineObject({ methods: { startSleep: (ctx) => void ctx.sleep(60_000) } });
         """);
   }
 
@@ -63,6 +67,47 @@ class RenewalTest extends ScriptedClusterTestBase {
     cluster.network.unblock(directions);
     cluster.runFor(Duration.ofSeconds(1));
     assertThat(listReachedStores()).as("stores after the partition").isEqualTo(cluster.storeNames);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false, 2", "3000, false, 1", "500, false, 2", "3000, true, 2"})
+  void silenceEndsLeaseUnlessItIsAnAnnouncedPause(
+      long announcedMillis, boolean hasEnded, int expectedEpoch) {
+    startOtherWorkers();
+    var renewer = cluster.workers.get(WORKER).renewer;
+    cluster.waitFor(renewer.announcePause(announcedMillis * Scheduler.MILLISECOND));
+    if (hasEnded) {
+      renewer.endPause();
+      cluster.runFor(Duration.ofMillis(200));
+    }
+    cluster.pauseNode(WORKER);
+    cluster.runFor(Duration.ofSeconds(3));
+    cluster.resumeNode(WORKER);
+
+    assertThat(inspectObject()).contains("'epoch':" + expectedEpoch + ",");
+  }
+
+  @Test
+  void announcedPauseDoesNotDelayFailoverOfKilledWorker() {
+    startOtherWorkers();
+    cluster.waitFor(cluster.workers.get(WORKER).renewer.announcePause(5 * Scheduler.SECOND));
+    cluster.killNode(WORKER);
+    cluster.runFor(Duration.ofSeconds(1));
+    long startMicros = cluster.getTimeMicros();
+
+    assertThat(inspectObject()).contains("'epoch':2,");
+    assertThat(cluster.getTimeMicros() - startMicros).isLessThan(500_000);
+  }
+
+  /** Leaves box/1 on {@link #WORKER}, with a handler that keeps it active. */
+  private void startOtherWorkers() {
+    callMethod("box/1", "startSleep", "{}");
+    List.of("worker-1", "worker-2").forEach(cluster::startNode);
+    cluster.runFor(Duration.ofSeconds(2));
+  }
+
+  private String inspectObject() {
+    return awaitOutcome(cluster.submitRequest("box/1", CallMode.READ, new ObjectRequest.Inspect()));
   }
 
   private List<String> listReachedStores() {

@@ -3,14 +3,19 @@ package dev.leasehold.worker.lease;
 import dev.leasehold.protocol.shard.LinkMessage;
 import dev.leasehold.protocol.shard.Message;
 import dev.leasehold.protocol.shard.WorkerMessage;
+import dev.leasehold.script.limits.HeapUsage;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.EventLoop;
 import dev.leasehold.transport.Link;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Renews the leases of all executors of a process, with one message per shard, and shows every
@@ -18,7 +23,7 @@ import java.util.TreeMap;
  * long turn nor a large batch delays a renewal. Its loop and the executors' loops must share one
  * monotonic clock.
  */
-public final class LeaseRenewer implements AutoCloseable {
+public final class LeaseRenewer implements AutoCloseable, HeapUsage.PauseListener {
   /** Allows for a difference in clock rate between this worker and the shard leader. */
   private static final int MARGIN_DIVISOR = 20;
 
@@ -40,7 +45,15 @@ public final class LeaseRenewer implements AutoCloseable {
   private long roundTripNanos;
 
   private long pingNanos;
+  private @Nullable Pause pause;
   private volatile boolean isClosed;
+
+  /** {@code confirmation} completes once {@code pendingShardIds} is empty. */
+  private record Pause(
+      long announcementNanos,
+      long durationNanos,
+      Set<Integer> pendingShardIds,
+      CompletableFuture<Boolean> confirmation) {}
 
   /** Takes over {@code router}, which must not have been started. */
   public LeaseRenewer(String workerName, ClusterRouter router) {
@@ -75,6 +88,29 @@ public final class LeaseRenewer implements AutoCloseable {
           getLeases(lease.getShardId()).remove(lease);
           lease.expireAt(loop.getNanoTime());
         });
+  }
+
+  /**
+   * Asks the leaders to tolerate a further silence of {@code pauseNanos}, until {@link #endPause}.
+   * The result completes once all that are connected have answered. Callable from any thread.
+   */
+  @Override
+  public CompletableFuture<?> announcePause(long pauseNanos) {
+    CompletableFuture<Boolean> confirmation = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          pause =
+              new Pause(
+                  loop.getNanoTime(), pauseNanos, new HashSet<>(links.keySet()), confirmation);
+          leasesByShard.forEach(this::sendRenewal);
+        });
+    return confirmation;
+  }
+
+  /** Callable from any thread. */
+  @Override
+  public void endPause() {
+    loop.execute(() -> pause = null);
   }
 
   @Override
@@ -118,7 +154,10 @@ public final class LeaseRenewer implements AutoCloseable {
     if (!executors.isEmpty()) {
       link.send(
           new WorkerMessage.Renew(
-              loop.getNanoTime(), WorkerMessage.RENEWALS_PER_LEASE * roundTripNanos, executors));
+              loop.getNanoTime(),
+              WorkerMessage.RENEWALS_PER_LEASE * roundTripNanos,
+              pause == null ? 0 : pause.durationNanos(),
+              executors));
     }
   }
 
@@ -147,6 +186,12 @@ public final class LeaseRenewer implements AutoCloseable {
       }
     }
     sendRenewal(shardId, withheld);
+    if (pause != null
+        && renewed.sendTimeNanos() - pause.announcementNanos() >= 0
+        && pause.pendingShardIds().remove(shardId)
+        && pause.pendingShardIds().isEmpty()) {
+      pause.confirmation().complete(true);
+    }
   }
 
   private final class LeaderListener implements Link.Listener {

@@ -131,6 +131,7 @@ final class LeaseMonitor {
       }
       timer.link = link;
       timer.loadPermille = executor.loadPermille();
+      timer.pauseNanos = Math.clamp(renewal.pauseNanos(), 0, LeaseTimer.MAX_PAUSE_NANOS);
       if (timer.tryRenew(now, durationNanos)) {
         renewedIds.add(executor.registrationId());
       }

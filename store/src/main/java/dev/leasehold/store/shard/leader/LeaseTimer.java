@@ -13,6 +13,9 @@ final class LeaseTimer {
   static final long MIN_TIMEOUT_NANOS = 1_000_000_000L;
   static final long MAX_TIMEOUT_NANOS = 2_000_000_000L;
 
+  /** A longer pause would end the worker's connections for lack of heartbeats. */
+  static final long MAX_PAUSE_NANOS = 6_000_000_000L;
+
   /** A late renewal predicts later ones: it raises the timeout to this multiple of its delay. */
   private static final int TIMEOUT_PER_DELAY = 4;
 
@@ -24,6 +27,9 @@ final class LeaseTimer {
 
   /** The executor's load in the latest renewal. */
   volatile int loadPermille;
+
+  /** The silence that the latest renewal announced. */
+  volatile long pauseNanos;
 
   /** Renewals that wait for a quorum. Their worker sends no further ones meanwhile. */
   int unconfirmedCount;
@@ -115,19 +121,20 @@ final class LeaseTimer {
 
   /** Returns whether the expiry is likely enough to prepare for. */
   boolean isSuspect() {
-    return isDisconnected() || silenceNanos >= timeoutNanos / 2;
+    return isDisconnected() || getSilenceNanos() >= timeoutNanos / 2;
   }
 
   boolean isOverdue() {
-    return isDisconnected() ? hasLapsed() : silenceNanos >= timeoutNanos;
+    return isDisconnected() ? hasLapsed() : getSilenceNanos() >= timeoutNanos;
   }
 
   boolean isExpiring() {
     return isExpiring;
   }
 
+  /** Returns the silence beyond an announced pause. */
   long getSilenceNanos() {
-    return silenceNanos;
+    return Math.max(0, silenceNanos - pauseNanos);
   }
 
   long getDetachedNanos() {
