@@ -129,6 +129,48 @@ class SessionReleaseTest extends SessionTestBase {
   }
 
   @Test
+  void endsSessionWhileCreationLimitStopsTimers() {
+    exhaustCreationLimit();
+    attach("worker-0", "box/spawned-0", "key").close();
+    cluster.runFor(GRACE_PERIOD);
+    assertThat(callMethod("box/spawned-0", "getLog", "{}")).isEqualTo("'+-'");
+  }
+
+  @Test
+  void firesHeldTimerOnceCreationLimitHasEnded() {
+    exhaustCreationLimit();
+    cluster.runFor(Duration.ofSeconds(601));
+    assertThat(cluster.getScriptLog())
+        .anyMatch(entry -> entry.message().equals("box/spawned-0 fired"));
+  }
+
+  /** Leaves box/spawned-0 with a timer that is due after 1 s. */
+  private void exhaustCreationLimit() {
+    deployScript(
+        """
+        import { defineObject } from "leasehold";
+        export default defineObject({
+          init: () => ({ log: "" }),
+          methods: {
+            start: (ctx, method) => ctx.setTimer("timer", 1000, method),
+            spawn(ctx) {
+              for (let index = 0; index < 50; index++) ctx.send(`box/spawned-${index}`, "start", "fire");
+            },
+            fire: (ctx) => console.log(`${ctx.id} fired`),
+          },
+          queries: { getLog: (ctx) => ctx.state.log },
+          %s
+        });
+        """
+            .formatted(HOOKS));
+    callMethod("box/root", "start", "'spawn'");
+    cluster.runFor(Duration.ofSeconds(3));
+    assertThat(cluster.getScriptLog())
+        .anyMatch(entry -> entry.message().contains("multiplied"))
+        .noneMatch(entry -> entry.message().endsWith("fired"));
+  }
+
+  @Test
   void writesRetryableDeadLetterWhenRollbackRemovesOnDisconnect() {
     deployRelease(HOOKS);
     SessionRegistry.Attachment attachment = attach("worker-0", "box/ann", "key");

@@ -71,9 +71,14 @@ final class CreationRateLimit {
    * timers.
    */
   boolean isExhausted(long creatorTypes, long nowNanos) {
-    return exhaustionCount > 0
-        && creatorTypes != CreatorTypes.NONE
-        && nowNanos - exhaustedUntilNanos < 0;
+    return getWaitNanos(creatorTypes, nowNanos) > 0;
+  }
+
+  /** Returns for how long {@link #isExhausted} holds. */
+  long getWaitNanos(long creatorTypes, long nowNanos) {
+    return exhaustionCount > 0 && creatorTypes != CreatorTypes.NONE
+        ? Math.max(0, exhaustedUntilNanos - nowNanos)
+        : 0;
   }
 
   Failure createFailure(long nowNanos) {

@@ -668,7 +668,7 @@ final class TurnRunner {
     MigrationWait wait = activation.getMigrationWait();
     if (!activation.isTicking()
         || activation.registration.getSettings().ticksPaused()
-        || !mayRunSchedule(activation)
+        || !activation.acceptsTick()
         || activation.hasSuspendedTick()
         || (wait != null && wait.holdsTick(type.tick))) {
       return TimerWheel.NEVER;
@@ -677,7 +677,7 @@ final class TurnRunner {
     long nowNanos = clock.getNanoTime();
     long pauseNanos =
         Math.max(
-            activation.getTickNotBeforeNanos() - nowNanos,
+            getSchedulePauseNanos(activation),
             type.tick.overruns.getWaitNanos(activation.objectId, nowNanos));
     return applyPause(delayMillis, pauseNanos);
   }
@@ -689,16 +689,16 @@ final class TurnRunner {
   }
 
   private long getTimerDelayMillis(Activation activation) {
-    ObjectTimer timer = findNextTimer(activation);
+    ObjectTimer timer = activation.acceptsTick() ? findNextTimer(activation) : null;
     // A world that is imported while ticks are paused stays as the file describes it.
     boolean isPaused =
         activation.isFreshImport() && activation.registration.getSettings().ticksPaused();
-    if (timer == null || isPaused || !mayRunSchedule(activation)) {
+    if (timer == null || isPaused) {
       return TimerWheel.NEVER;
     }
     return applyPause(
         timer.dueTimeMillis() - clock.getWallTimeMillis(),
-        isSessionTimer(timer) ? 0 : activation.getTickNotBeforeNanos() - clock.getNanoTime());
+        isSessionTimer(timer) ? 0 : getSchedulePauseNanos(activation));
   }
 
   private static boolean isSessionTimer(ObjectTimer timer) {
@@ -710,15 +710,17 @@ final class TurnRunner {
     Schedule schedule = activation.getSchedule();
     MigrationWait wait = activation.getMigrationWait();
     long nowMillis = clock.getWallTimeMillis();
-    if (activation.getTickNotBeforeNanos() - clock.getNanoTime() > 0) {
+    long pauseNanos = getSchedulePauseNanos(activation);
+    if (pauseNanos > 0) {
       // A session must end although the object's ticks and other timers are delayed.
+      long pauseEndMillis = nowMillis + pauseNanos / TurnClock.NANOS_PER_MILLI;
       ObjectTimer timer =
           schedule.findEarliestTimer(
               next ->
-                  next.dueTimeMillis() > nowMillis
+                  next.dueTimeMillis() > pauseEndMillis
                       || (isSessionTimer(next)
                           && (wait == null || !wait.holdsMethod(next.method()))));
-      if (timer != null && timer.dueTimeMillis() <= nowMillis) {
+      if (timer != null && timer.dueTimeMillis() <= pauseEndMillis) {
         return timer;
       }
     }
@@ -728,11 +730,14 @@ final class TurnRunner {
             timer -> timer.dueTimeMillis() > nowMillis || !wait.holdsMethod(timer.method()));
   }
 
-  private boolean mayRunSchedule(Activation activation) {
-    return activation.acceptsTick()
-        && !requireNonNull(activation.getType())
+  /** Returns for how long backpressure or the creation limit stops ticks and scripts' timers. */
+  private long getSchedulePauseNanos(Activation activation) {
+    long nowNanos = clock.getNanoTime();
+    return Math.max(
+        activation.getTickNotBeforeNanos() - nowNanos,
+        requireNonNull(activation.getType())
             .creationLimit
-            .isExhausted(activation.getSchedule().getCreatorTypes(), clock.getNanoTime());
+            .getWaitNanos(activation.getSchedule().getCreatorTypes(), nowNanos));
   }
 
   private void runTick(Activation activation) {
