@@ -54,6 +54,10 @@ class QueuesTest extends ScriptedClusterTestBase {
             spread(ctx, { first, count }) {
               for (let index = 0; index < count; index++) ctx.publish(`topic${first + index}`, 0);
             },
+            touch() {},
+            flood(ctx, target) {
+              for (let index = 0; index < 10_000; index++) ctx.send(target, "touch");
+            },
             grow: (ctx) => void (ctx.state = { text: "x".repeat(200_000) }),
             craft: (ctx, { item, fails }) => ctx.exchange(() => ({
               creates: [{ item, args: { gold: 7 }, holder: ctx.id }],
@@ -96,6 +100,26 @@ class QueuesTest extends ScriptedClusterTestBase {
     cluster.runFor(Duration.ofSeconds(7));
     assertThat(claimEntries(SERVICE, "default")).isEmpty();
     cluster.waitUntilIdle();
+  }
+
+  @Test
+  void responseToCongestedCallerStopsNoOtherResponse() {
+    submitCall("box/1", "pay", "{}");
+    cluster.runFor(Duration.ofSeconds(1));
+    JsonNode congestedRequest = claimEntries(SERVICE, "default").getFirst();
+    getExecutorThread().setTurnCostNanos(Scheduler.MILLISECOND);
+    callMethod("box/source", "flood", "'box/1'");
+    cluster.runFor(Duration.ofSeconds(3));
+    submitCall(
+        SERVICE,
+        "respond",
+        "{'group':'default','from':0,'id':%s,'object':'box/1'}"
+            .formatted(congestedRequest.get("id")));
+    CompletableFuture<ObjectReply> other = submitCall("box/2", "pay", "{}");
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(sendResponse(claimEntries(SERVICE, "default").getFirst(), 1, "'result':7")).isTrue();
+    assertThat(awaitOutcome(other)).isEqualTo("7");
   }
 
   @Test

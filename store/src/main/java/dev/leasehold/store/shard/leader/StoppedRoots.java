@@ -1,5 +1,6 @@
 package dev.leasehold.store.shard.leader;
 
+import dev.leasehold.protocol.release.RuntimeTypes;
 import dev.leasehold.protocol.shard.ChainRoot;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -125,7 +126,9 @@ final class StoppedRoots {
   }
 
   private void addRoot(ChainRoot root, Receiver receiver) {
-    if (receivers.size() < MAX_ROOTS) {
+    // A service's response continues its caller's chain, and all callers share that root.
+    if (receivers.size() < MAX_ROOTS
+        && !root.objectId().startsWith(RuntimeTypes.SERVICE.name() + "/")) {
       Receiver other = receivers.putIfAbsent(root, receiver);
       if (other == null) {
         reportOrder.addLast(root);

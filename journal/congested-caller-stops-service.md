@@ -1,0 +1,13 @@
+# A congested caller stopped a service for everyone
+
+**Found by** a model testing clients.
+
+**Symptom.** A service answered an object that had a long backlog. Until that had drained, its responses to all other objects were rejected, so their requests timed out.
+
+**Cause.** Backpressure stops the roots of the chains that reach a congested object. The root of a response is the `respond` method of the service's queue, which all callers share.
+
+**Fix.** Congestion does not stop that root. Each response continues a chain that has begun already. The calls that attach connections share a root too, but were exempt.
+
+**Cost.** As after `ctx.sleep`, what a handler sends after a service's response is stopped only by the limit on a shard's stored messages.
+
+**Test.** `QueuesTest.responseToCongestedCallerStopsNoOtherResponse`.
