@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Commands and ticks share an executor that has too little time for both. */
 class TimeShareTest extends ScriptedClusterTestBase {
@@ -38,9 +39,13 @@ class TimeShareTest extends ScriptedClusterTestBase {
           touch() {},
           ping() {},
           delegate: (ctx) => ctx.call(`${ctx.id}-peer`, "writeNestedLog"),
+          delegateTo: (ctx, target) => ctx.call(target, "writeNestedLog"),
           writeNestedLog() { console.log("slow"); },
           flood(ctx) {
             for (let index = 0; index < 6_000; index++) ctx.send(`leaf/${index % 30}`, "touch");
+          },
+          sendAll(ctx, { targets, method, count }) {
+            while (count-- > 0) ctx.send(targets, method);
           },
           sendSlowMessage(ctx) { ctx.send(["leaf/slow", "box/slow"], "writeLog"); },
           writeLog() { console.log("slow"); },
@@ -147,6 +152,27 @@ class TimeShareTest extends ScriptedClusterTestBase {
   }
 
   @Test
+  void objectsWithoutBacklogDoNotReduceTheShareOfOneWithShortTurns() {
+    List<String> lightIds =
+        IntStream.range(0, 50).mapToObj(index -> "'leaf/" + index + "'").toList();
+    String broadcast = "{'targets':" + lightIds + ",'method':'touch','count':1}";
+    callMethod("leaf/room", "sendAll", broadcast);
+    List.of("hot", "slow").forEach(name -> callMethod("leaf/" + name, "touch", "{}"));
+    setTurnCosts(Scheduler.MILLISECOND / 10, 100 * Scheduler.MILLISECOND);
+    callMethod("leaf/a", "sendAll", "{'targets':'leaf/slow','method':'writeLog','count':100}");
+    callMethod("leaf/b", "sendAll", "{'targets':'leaf/hot','method':'ping','count':5000}");
+
+    // With a third of the time, those turns need about 2 s.
+    for (int index = 0; index < 80; index++) {
+      submitCall("leaf/room", "sendAll", broadcast);
+      cluster.runFor(Duration.ofMillis(50));
+    }
+
+    assertThat(cluster.workers.get("worker-0").executor.getStatus().queuedInputCount())
+        .isLessThan(500);
+  }
+
+  @Test
   void oneLongTurnDoesNotProlongTheVisitOfEveryBusyObject() {
     IntStream.range(0, 30).forEach(index -> callMethod("leaf/" + index, "touch", "{}"));
     List.of("slow", "idle").forEach(name -> callMethod("leaf/" + name, "touch", "{}"));
@@ -186,6 +212,42 @@ class TimeShareTest extends ScriptedClusterTestBase {
     assertThat(nestedReplies)
         .map(cluster::waitFor)
         .hasAtLeastOneElementOfType(ObjectReply.Failure.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/overload-by-remote-chains.md",
+      withExceptions = AssertionError.class)
+  void overloadByChainsOfAnotherExecutorFailsNoOtherMethod() {
+    IntStream.range(0, OVERLOADED_LEAF_COUNT)
+        .forEach(index -> callMethod("leaf/" + index, "touch", "{}"));
+    cluster.startNode("worker-1");
+    cluster.runFor(Duration.ofSeconds(1));
+    List<String> rootIds =
+        IntStream.range(0, 40)
+            .mapToObj(index -> "leaf/root-" + index)
+            .filter(this::createsOnSecondWorker)
+            .toList();
+    setTurnCosts(Scheduler.MILLISECOND / 100, 40 * Scheduler.MILLISECOND);
+    List<CompletableFuture<ObjectReply>> directReplies = new ArrayList<>();
+
+    // The nested calls need twice the capacity, and the direct ones 8% of it.
+    for (int index = 0; index < 1_000; index++) {
+      String objectId = "leaf/" + index % OVERLOADED_LEAF_COUNT;
+      submitCall(rootIds.get(index % rootIds.size()), "delegateTo", "'" + objectId + "'");
+      if (index % 25 == 0) {
+        directReplies.add(submitCall(objectId, "writeLog", "{}"));
+      }
+      cluster.runFor(Duration.ofMillis(20));
+    }
+
+    assertThat(directReplies).map(this::awaitOutcome).containsOnly("null");
+  }
+
+  private boolean createsOnSecondWorker(String objectId) {
+    callMethod(objectId, "touch", "{}");
+    return awaitOutcome(cluster.submitRequest(objectId, CallMode.READ, new ObjectRequest.Inspect()))
+        .contains("worker-1");
   }
 
   /** A turn that writes to the script log takes {@code slowTurnNanos} longer. */

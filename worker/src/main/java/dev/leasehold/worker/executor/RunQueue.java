@@ -10,8 +10,9 @@ import org.jspecify.annotations.Nullable;
  * second, so each pointer on the way to its state is a cache miss. See journal/cache-misses.md.
  *
  * <p>A turn cannot be interrupted, so a visit may outlast many others. An activation with further
- * inputs therefore stays first until it has run as long as the mean visit of the last round. That
- * prolongs a round by at most the time of the last round's visits.
+ * inputs therefore stays first until it has run as long as the mean visit of the last round, or of
+ * those with further inputs if that is longer. That prolongs a round by at most the time of the
+ * last round's visits.
  */
 final class RunQueue implements Work {
   /** An activation is in at most one queue of each kind. */
@@ -36,6 +37,13 @@ final class RunQueue implements Work {
 
   /** The sum of each activation's final visit in the current round. */
   private long roundNanos;
+
+  // The part of the current round that belongs to activations with further inputs.
+  private long backlogNanos;
+  private int backlogVisitCount;
+
+  /** The time by which repeated visits may still prolong the current round. */
+  private long remainingExtensionNanos;
 
   private int roundVisitCount;
   private int roundSize;
@@ -95,7 +103,11 @@ final class RunQueue implements Work {
   private void endVisit(Activation activation, long costNanos) {
     usedNanos += costNanos;
     // TickQueues relies on the first activation having waited longest.
-    if (isVisitedQueued && kind != Kind.TICKS && usedNanos + costNanos <= quantumNanos) {
+    if (isVisitedQueued
+        && kind != Kind.TICKS
+        && usedNanos + costNanos <= quantumNanos
+        && costNanos <= remainingExtensionNanos) {
+      remainingExtensionNanos -= costNanos;
       activations.addFirst(activation);
       prefetchedCount++;
       return;
@@ -103,11 +115,19 @@ final class RunQueue implements Work {
     usedNanos = 0;
     if (isVisitedQueued) {
       activations.addLast(activation);
+      backlogNanos += costNanos;
+      backlogVisitCount++;
     }
     roundNanos += costNanos;
     if (++roundVisitCount >= roundSize) {
       roundSize = activations.size();
-      quantumNanos = roundNanos / Math.max(roundVisitCount, roundSize);
+      quantumNanos =
+          Math.max(
+              roundNanos / Math.max(roundVisitCount, roundSize),
+              backlogNanos / Math.max(1, backlogVisitCount));
+      remainingExtensionNanos = roundNanos;
+      backlogNanos = 0;
+      backlogVisitCount = 0;
       roundNanos = 0;
       roundVisitCount = 0;
     }
