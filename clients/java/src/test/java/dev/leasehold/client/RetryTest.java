@@ -382,7 +382,7 @@ class RetryTest {
       CompletableFuture<CallResult> first = defaultClient.callAsync("orc/1", "hit", null);
       // These bytes arrive faster than the slowest upload for which the client allows.
       while (!first.isDone()) {
-        var unused = defaultClient.callAsync("orc/1", "hit", "x".repeat(4000));
+        var _ = defaultClient.callAsync("orc/1", "hit", "x".repeat(4000));
         Thread.sleep(20);
       }
       assertThat(first).isCompleted();
