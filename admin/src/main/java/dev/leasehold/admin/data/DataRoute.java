@@ -80,6 +80,8 @@ public record DataRoute<Q, R>(String name, Codec<Q> requestCodec, Codec<R> respo
       defineRoute("read-objects", PageRequest.class, ShardResponse.ImagePage.class);
   public static final DataRoute<LogRequest, ShardResponse.ImagePage> CONTINUE_LOG =
       defineRoute("continue-log", LogRequest.class, ShardResponse.ImagePage.class);
+  public static final DataRoute<PageRequest, ShardResponse.SegmentWritePage> READ_SEGMENT_WRITES =
+      defineRoute("read-segment-writes", PageRequest.class, ShardResponse.SegmentWritePage.class);
   public static final DataRoute<PageRequest, ShardResponse.EntryPage> READ_ENTRIES =
       defineRoute("read-entries", PageRequest.class, ShardResponse.EntryPage.class);
 

@@ -1,5 +1,11 @@
 package dev.leasehold.admin.data;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import org.jspecify.annotations.Nullable;
+import dev.leasehold.object.schedule.Schedule;
+import dev.leasehold.object.schedule.ObjectTimer;
+import dev.leasehold.protocol.release.RuntimeTypes;
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.admin.client.AdminClient;
 import dev.leasehold.object.audit.AssetAudit;
 import dev.leasehold.object.audit.AuditReport;
@@ -38,10 +44,11 @@ public final class Exporter {
   private static final int HISTORY_PAGE_SIZE = 1_000;
 
   /** An object whose custody is known only once the cut's open exchanges are settled. */
-  private record DeferredObject(Spool.Slice image, AssetLedger ledger) {}
+  private record DeferredObject(Spool.Slice image, AssetLedger ledger, boolean existsInCut) {}
 
   private final OutputStream output;
   private final Spool spool;
+  private final boolean allowsOpenWork;
   private final Progress progress;
   private final AssetAudit audit = new AssetAudit();
   private final Map<String, DeferredObject> deferredObjects = new LinkedHashMap<>();
@@ -56,7 +63,8 @@ public final class Exporter {
    */
   private boolean defersAllObjects;
 
-  private Exporter(OutputStream output, Spool spool, Consumer<String> progressListener) {
+  private Exporter(OutputStream output, Spool spool, boolean allowsOpenWork, Consumer<String> progressListener) {
+    this.allowsOpenWork = allowsOpenWork;
     this.output = output;
     this.spool = spool;
     this.progress = new Progress(progressListener, "Exported", "objects");
@@ -72,7 +80,7 @@ public final class Exporter {
       throws IOException, InterruptedException {
     try (Spool spool = new Spool();
         WorldCut cut = new WorldCut(client, allowsOpenWork)) {
-      Exporter exporter = new Exporter(output, spool, progressListener);
+      Exporter exporter = new Exporter(output, spool, allowsOpenWork, progressListener);
       exporter.mergeShards(cut);
       AuditReport report = exporter.writeDeferredObjects();
       exporter.spoolHistories();
@@ -97,12 +105,24 @@ public final class Exporter {
         cursors.add(cursor);
       }
     }
+    PendingSegments segments = new PendingSegments(spool);
+    if (allowsOpenWork) {
+      segments.readWrites(cut);
+    }
     while (!cursors.isEmpty()) {
       WorldCut.ObjectCursor cursor = cursors.remove();
-      addObject(cursor.getCurrent());
+      addAbsentSegments(segments, cursor.getKey());
+      addObject(segments.applyWrite(cursor.getKey(), cursor.getCurrent()));
       if (cursor.moveNext()) {
         cursors.add(cursor);
       }
+    }
+    addAbsentSegments(segments, null);
+  }
+
+  private void addAbsentSegments(PendingSegments segments, byte @Nullable [] endKey) throws IOException {
+    for (ObjectImage image = segments.takeSegmentBefore(endKey); image != null; image = segments.takeSegmentBefore(endKey)) {
+      addObject(image);
     }
   }
 
@@ -126,12 +146,18 @@ public final class Exporter {
       writeLine(image.header(), log, ledger);
     } else {
       deferredObjects.put(
-          objectId, new DeferredObject(spool.appendValue(IMAGE_CODEC.encode(image)), ledger));
+          objectId, new DeferredObject(spool.appendValue(IMAGE_CODEC.encode(image)), ledger, exists));
     }
   }
 
   private AuditReport writeDeferredObjects() throws IOException {
     AuditReport report = audit.createReport();
+    deferredObjects.forEach(
+        (objectId, object) -> {
+          if (object.existsInCut() && !audit.containsObject(objectId)) {
+            addedRecords.add(new RuntimeRecord.DestroyedId(objectId));
+          }
+        });
     deferredObjects.keySet().removeIf(objectId -> !audit.containsObject(objectId));
     deferredObjects.forEach((objectId, object) -> audit.updateHolder(objectId, object.ledger()));
     List<DeferredObject> ordered = new ArrayList<>();
@@ -154,6 +180,9 @@ public final class Exporter {
 
   private void writeLine(ObjectHeader header, ObjectLog log, AssetLedger ledger)
       throws IOException {
+    if (allowsOpenWork) {
+      detachConnections(log.getSchedule());
+    }
     byte[] line;
     try {
       line =
@@ -178,6 +207,22 @@ public final class Exporter {
       spoolHistories();
     }
     progress.addCount(1);
+  }
+
+  /**
+   * Makes the connected sessions due, because the message that detaches a connection may be omitted.
+   * The arguments of a session's timer are its ID, followed by its connections.
+   */
+  private static void detachConnections(Schedule schedule) throws IOException {
+    for (ObjectTimer timer : schedule.listTimers()) {
+      if (timer.name().startsWith(RuntimeTypes.SESSION_TIMER_PREFIX)) {
+        JsonNode ids = AdminClient.JSON.readTree(timer.arguments());
+        if (ids.size() > 1) {
+          byte[] arguments = ("[" + ids.path(0) + "]").getBytes(UTF_8);
+          schedule.setTimer(new ObjectTimer(timer.name(), 1, timer.method(), arguments));
+        }
+      }
+    }
   }
 
   private void spoolHistories() throws IOException {

@@ -118,6 +118,12 @@ final class WorldCut implements AutoCloseable {
         DataRoute.READ_RUNTIME_RECORDS, new DataRoute.PageRequest(cut.id(), shardId, afterKey));
   }
 
+  ShardResponse.SegmentWritePage readSegmentWrites(int shardId, byte[] afterKey)
+      throws IOException, InterruptedException {
+    return client.sendRequest(
+        DataRoute.READ_SEGMENT_WRITES, new DataRoute.PageRequest(cut.id(), shardId, afterKey));
+  }
+
   /** Returns the current setting, which may be later than the cut. */
   DataRoute.DisabledMethods readDisabledMethods() throws IOException, InterruptedException {
     return client.sendRequest(DataRoute.READ_DISABLED_METHODS, new ShardResponse.Done());

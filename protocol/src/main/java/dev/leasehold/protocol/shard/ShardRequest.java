@@ -224,4 +224,8 @@ public sealed interface ShardRequest {
   @Tag(72)
   record FindQueuedRequest(long cutId, List<String> methods, byte[] afterKey)
       implements ShardRequest {}
+
+  /** Answered with a {@link ShardResponse.SegmentWritePage} of the cut's unconsumed messages. */
+  @Tag(81)
+  record ReadCutSegmentWrites(long cutId, byte[] afterKey) implements ShardRequest {}
 }

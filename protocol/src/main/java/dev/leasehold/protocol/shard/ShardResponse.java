@@ -117,4 +117,11 @@ public sealed interface ShardResponse {
   @Tag(72)
   record MessageSearchPage(@Nullable QueuedRequest match, byte[] lastKey)
       implements ShardResponse {}
+
+  /** A message that replaces the state of a queue's segment with the JSON {@code state}. */
+  record SegmentWrite(String objectId, byte[] state) {}
+
+  /** The last page has an empty {@code lastKey}. A write may have been applied already. */
+  @Tag(81)
+  record SegmentWritePage(List<SegmentWrite> writes, byte[] lastKey) implements ShardResponse {}
 }

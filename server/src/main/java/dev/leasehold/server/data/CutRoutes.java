@@ -72,6 +72,14 @@ final class CutRoutes {
         routes,
         DataRoute.CONTINUE_LOG,
         log -> (ShardResponse.ImagePage) readShard(log.shardId(), log.continuation()));
+    DataRoutes.addBinaryRoute(
+        routes,
+        DataRoute.READ_SEGMENT_WRITES,
+        page ->
+            (ShardResponse.SegmentWritePage)
+                readShard(
+                    page.groupId(),
+                    new ShardRequest.ReadCutSegmentWrites(page.cutId(), page.after())));
     DataRoutes.addBinaryRoute(routes, DataRoute.READ_ENTRIES, this::readEntries);
   }
 

@@ -166,6 +166,14 @@ final class CutService {
             RuntimeRecordReader.readPage(view, term.shardCount, request.afterKey(), PAGE_BYTES));
   }
 
+  void readSegmentWrites(
+      ShardRequest.ReadCutSegmentWrites request, Consumer<ShardResponse> callback) {
+    readCut(
+        request.cutId(),
+        callback,
+        view -> MessageSearch.readSegmentWrites(view, request.afterKey()));
+  }
+
   void findQueuedRequest(ShardRequest.FindQueuedRequest request, Consumer<ShardResponse> callback) {
     long cutId = request.cutId();
     if (request.afterKey().length == 0) {

@@ -134,6 +134,7 @@ final class RequestHandler {
       case ShardRequest.ReadCutEntries read -> cuts.readEntries(read, callback);
       case ShardRequest.ReadCutObjects read -> cuts.readObjects(read, callback);
       case ShardRequest.ReadCutRuntimeRecords read -> cuts.readRuntimeRecords(read, callback);
+      case ShardRequest.ReadCutSegmentWrites read -> cuts.readSegmentWrites(read, callback);
       case ShardRequest.FindQueuedRequest find -> cuts.findQueuedRequest(find, callback);
       case ShardRequest.ReleaseCut release -> callback.accept(cuts.releaseCut(release.cutId()));
     }

@@ -5,11 +5,15 @@ import static java.util.Objects.requireNonNull;
 import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.codec.ByteReader;
 import dev.leasehold.protocol.codec.DecodingException;
+import dev.leasehold.protocol.release.RuntimeTypes;
 import dev.leasehold.protocol.shard.ChainRoot;
 import dev.leasehold.protocol.shard.ChannelMessage;
 import dev.leasehold.protocol.shard.ShardResponse.MessageSearchPage;
 import dev.leasehold.protocol.shard.ShardResponse.QueuedRequest;
+import dev.leasehold.protocol.shard.ShardResponse.SegmentWrite;
+import dev.leasehold.protocol.shard.ShardResponse.SegmentWritePage;
 import dev.leasehold.store.group.StorageView;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -26,6 +30,10 @@ public final class MessageSearch {
 
   private final StorageView view;
   private final Set<String> methods;
+
+  /** Unless null, it takes every match, and the search continues. */
+  private @Nullable List<SegmentWrite> segmentWrites;
+
   private @Nullable QueuedRequest match;
   private byte[] lastKey = StorageKeys.EMPTY;
   private long scannedBytes;
@@ -38,6 +46,13 @@ public final class MessageSearch {
   public MessageSearch(StorageView view, List<String> methods) {
     this.view = view;
     this.methods = Set.copyOf(methods);
+  }
+
+  public static SegmentWritePage readSegmentWrites(StorageView view, byte[] afterKey) {
+    MessageSearch search = new MessageSearch(view, List.of(RuntimeTypes.SEGMENT.name() + ".store"));
+    List<SegmentWrite> writes = new ArrayList<>();
+    search.segmentWrites = writes;
+    return new SegmentWritePage(writes, search.searchPage(afterKey).lastKey());
   }
 
   public MessageSearchPage searchPage(byte[] afterKey) {
@@ -112,7 +127,12 @@ public final class MessageSearch {
       ChainRoot.readPrefix(input, sender);
       String method = ChainRoot.readRequestMethod(input);
       if (method != null && methods.contains(ObjectIds.getType(target) + "." + method)) {
-        match = new QueuedRequest(sender, target, method);
+        if (segmentWrites == null) {
+          match = new QueuedRequest(sender, target, method);
+        } else {
+          // The arguments of a request follow its method.
+          segmentWrites.add(new SegmentWrite(target, input.readBytes()));
+        }
       }
     } catch (DecodingException _) {
       // No release can run this message, so it must not prevent a deployment.
