@@ -88,9 +88,7 @@ public final class ImportSession implements AutoCloseable {
       if (runtimeFile != null) {
         // No object can run or be created yet, so none does so without its records.
         progressListener.accept("Importing " + runtimeFile.getPath());
-        runtimeFile.readRecords(page -> client.sendRequest(DataRoute.IMPORT_RUNTIME_RECORDS, page));
-        disableMethods(runtimeFile.getDisabledMethods(), progressListener);
-        client.sendRequest(DataRoute.RECORD_IMPORT, runtimeFile.getEventNumbering());
+        importRuntimeFile(runtimeFile, progressListener);
       }
       requireUnexpiredPhase(existingIds, runtimeFile != null);
       setPhase(ImportPhase.WRITING);
@@ -102,11 +100,15 @@ public final class ImportSession implements AutoCloseable {
     }
   }
 
-  private void disableMethods(List<String> names, Consumer<String> progressListener)
+  private void importRuntimeFile(RuntimeFile file, Consumer<String> progressListener)
       throws IOException, InterruptedException {
-    if (!names.isEmpty()) {
-      client.sendRequest(DataRoute.IMPORT_DISABLED_METHODS, new DataRoute.DisabledMethods(names));
-      progressListener.accept("Disabled, as in the exported world: " + String.join(", ", names));
+    DataRoute.ExportedSettings settings = file.getSettings();
+    file.readRecords(
+        page -> client.sendRequest(DataRoute.IMPORT_RUNTIME_RECORDS, new ShardRequest.ImportRuntimeRecords(page.records(), settings.exportDigest())));
+    client.sendRequest(DataRoute.RECORD_IMPORT, settings);
+    if (!settings.disabledMethods().isEmpty()) {
+      progressListener.accept(
+          "Disabled by the first run of this import, as in the exported world: " + String.join(", ", settings.disabledMethods()));
     }
   }
 

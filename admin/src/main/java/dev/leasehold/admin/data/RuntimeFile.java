@@ -1,5 +1,7 @@
 package dev.leasehold.admin.data;
 
+import java.security.DigestInputStream;
+import java.util.HexFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.leasehold.object.bulk.ObjectHistory;
@@ -54,16 +56,16 @@ public final class RuntimeFile {
   private static final Codec<ShardRequest.ImportRuntimeRecords> PAGE_CODEC =
       DataRoute.IMPORT_RUNTIME_RECORDS.requestCodec();
   private static final Codec<DataRoute.DisabledMethods> METHODS_CODEC =
-      DataRoute.IMPORT_DISABLED_METHODS.requestCodec();
+      DataRoute.READ_DISABLED_METHODS.responseCodec();
   private static final Codec<DataRoute.EventNumbering> NUMBERING_CODEC =
-      DataRoute.RECORD_IMPORT.requestCodec();
+      Codec.of(DataRoute.EventNumbering.class);
 
   private final Path path;
   private final Summary summary;
 
   /** The parts that stay in memory. {@code linesDigest} is null for format 1. */
   private record Summary(
-      byte @Nullable [] linesDigest, List<String> disabledMethods, long eventNumberOffset) {}
+      byte @Nullable [] linesDigest, DataRoute.ExportedSettings settings) {}
 
   record HistoryPage(Map<String, ObjectHistory> historiesById) {
     static final Codec<HistoryPage> CODEC = Codec.of(HistoryPage.class);
@@ -124,12 +126,8 @@ public final class RuntimeFile {
     compressed.finish();
   }
 
-  DataRoute.EventNumbering getEventNumbering() {
-    return new DataRoute.EventNumbering(summary.eventNumberOffset());
-  }
-
-  List<String> getDisabledMethods() {
-    return summary.disabledMethods();
+  DataRoute.ExportedSettings getSettings() {
+    return summary.settings();
   }
 
   Path getPath() {
@@ -170,8 +168,9 @@ public final class RuntimeFile {
       PageHandler<ShardRequest.ImportRuntimeRecords> recordHandler,
       PageHandler<HistoryPage> historyHandler)
       throws IOException, InterruptedException {
+    MessageDigest contentDigest = BackupManifest.createDigest();
     try (InputStream input = Files.newInputStream(file);
-        DataInputStream data = new DataInputStream(new GZIPInputStream(input, BUFFER_BYTES))) {
+        DataInputStream data = new DataInputStream(new DigestInputStream(new GZIPInputStream(input, BUFFER_BYTES), contentDigest))) {
       int format = findFormat(data.readNBytes(HEADER.length));
       byte[] digest = null;
       List<String> disabledMethods = new ArrayList<>();
@@ -195,7 +194,7 @@ public final class RuntimeFile {
       if (data.read() >= 0) {
         throw new DecodingException("data follows the last page");
       }
-      return new Summary(digest, disabledMethods, eventNumberOffset.get());
+      return new Summary(digest, new DataRoute.ExportedSettings(HexFormat.of().formatHex(contentDigest.digest()), eventNumberOffset.get(), disabledMethods));
     } catch (EOFException | ZipException | DecodingException error) {
       throw new IOException(
           file + " is damaged, or is not the runtime file of an export: " + error, error);

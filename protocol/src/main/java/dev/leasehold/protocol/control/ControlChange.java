@@ -74,9 +74,16 @@ public sealed interface ControlChange {
    * Raises the world's restore ID, because consumers may have read past an imported export.
    *
    * @param eventNumberOffset that of the exported world; it is adopted if it is higher
+   * @param exportDigest identifies the export; a change with that of an earlier one has no effect
+   * @param disabledMethods those of the exported world; the active release need not have them
    */
   @Tag(30)
-  record RecordImport(long timeMillis, @Added long eventNumberOffset) implements ControlChange {}
+  record RecordImport(
+      long timeMillis,
+      @Added long eventNumberOffset,
+      @Added @Nullable String exportDigest,
+      @Added List<String> disabledMethods)
+      implements ControlChange {}
 
   /**
    * Continues from a shard's {@code settings} if they are newer than the control group's, which has

@@ -193,9 +193,15 @@ public sealed interface ShardRequest {
   /**
    * Stores the records of objects that never existed, so send them before {@link ImportObjects}.
    * Answered with {@link ShardResponse.Done}.
+   *
+   * @param exportDigest unless null, each dead letter and quarantine is stored once with this value
    */
   @Tag(24)
-  record ImportRuntimeRecords(List<RuntimeRecord> records) implements ShardRequest {}
+  record ImportRuntimeRecords(List<RuntimeRecord> records, @Added @Nullable String exportDigest) implements ShardRequest {
+    public ImportRuntimeRecords(List<RuntimeRecord> records) {
+      this(records, null);
+    }
+  }
 
   /** Passes on an encoded read for a node that cannot reach the control group's leader. */
   @Tag(30)

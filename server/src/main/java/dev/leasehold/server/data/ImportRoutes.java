@@ -56,13 +56,13 @@ final class ImportRoutes {
     DataRoutes.addBinaryRoute(routes, DataRoute.IMPORT_LINES, this::importLines);
     DataRoutes.addBinaryRoute(routes, DataRoute.IMPORT_OBJECTS, this::importObjects);
     DataRoutes.addBinaryRoute(routes, DataRoute.READ_RELEASE, _ -> fetchRelease());
-    DataRoutes.addBinaryRoute(routes, DataRoute.IMPORT_DISABLED_METHODS, this::disableMethods);
+    
     DataRoutes.addBinaryRoute(
         routes,
         DataRoute.RECORD_IMPORT,
-        numbering -> {
+        exported -> {
           cluster.applyChange(
-              new ControlChange.RecordImport(cluster.getTimeMillis(), numbering.offset()));
+              new ControlChange.RecordImport(cluster.getTimeMillis(), exported.eventNumberOffset(), exported.exportDigest(), exported.disabledMethods()));
           return new ShardResponse.Done();
         });
     DataRoutes.addBinaryRoute(
@@ -70,7 +70,7 @@ final class ImportRoutes {
         DataRoute.IMPORT_RUNTIME_RECORDS,
         request -> {
           shards.sendByObjectId(
-              request.records(), RuntimeRecord::objectId, ShardRequest.ImportRuntimeRecords::new);
+              request.records(), RuntimeRecord::objectId, records -> new ShardRequest.ImportRuntimeRecords(records, request.exportDigest()));
           return new ShardResponse.Done();
         });
     DataRoutes.addBinaryRoute(
@@ -104,14 +104,6 @@ final class ImportRoutes {
               RENEWAL_INTERVAL, () -> shards.notifyAllShards(renewal, RENEWAL_INTERVAL));
           return new ShardResponse.Done();
         });
-  }
-
-  /** Also accepts methods that the active release lacks, because a later one may have them. */
-  private ShardResponse.Done disableMethods(DataRoute.DisabledMethods methods) {
-    methods
-        .names()
-        .forEach(name -> cluster.applyChange(new ControlChange.SetMethodDisabled(name, true)));
-    return new ShardResponse.Done();
   }
 
   private ShardResponse.Done reserveHolders(ShardRequest.ReserveHolders request) {

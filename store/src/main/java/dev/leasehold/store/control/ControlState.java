@@ -3,6 +3,7 @@ package dev.leasehold.store.control;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.auth.Role;
 import dev.leasehold.protocol.auth.TokenKey;
+import dev.leasehold.protocol.codec.Added;
 import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.control.ClusterConfiguration;
@@ -36,7 +37,8 @@ final class ControlState {
       ClusterConfiguration configuration,
       List<ReleaseSummary> releases,
       Map<String, Integer> stateVersions,
-      Map<Long, ControlResponse> results) {}
+      Map<Long, ControlResponse> results,
+      @Added List<String> exportDigests) {}
 
   private ClusterConfiguration configuration = ClusterConfiguration.INITIAL;
 
@@ -48,6 +50,9 @@ final class ControlState {
 
   /** The results of recent changes by change ID, oldest first. */
   private final LinkedHashMap<Long, ControlResponse> results = new LinkedHashMap<>();
+
+  /** One for each export that was imported. */
+  private final List<String> exportDigests = new ArrayList<>();
 
   static ControlState decode(byte[] bytes) {
     if (bytes[0] != FORMAT_VERSION) {
@@ -61,13 +66,14 @@ final class ControlState {
     state.releases.addAll(image.releases());
     state.stateVersions.putAll(image.stateVersions());
     state.results.putAll(image.results());
+    state.exportDigests.addAll(image.exportDigests());
     return state;
   }
 
   byte[] encode() {
     ByteWriter output = new ByteWriter();
     output.writeByte(FORMAT_VERSION);
-    CODEC.write(output, new Image(configuration, releases, stateVersions, results));
+    CODEC.write(output, new Image(configuration, releases, stateVersions, results, exportDigests));
     return output.toByteArray();
   }
 
@@ -229,12 +235,20 @@ final class ControlState {
         configuration.tokenKeys());
   }
 
-  ControlResponse recordImport(long timeMillis, long eventNumberOffset) {
+  ControlResponse recordImport(ControlChange.RecordImport change) {
+    if (change.exportDigest() != null) {
+      if (exportDigests.contains(change.exportDigest())) {
+        return DONE;
+      }
+      exportDigests.add(change.exportDigest());
+    }
+    change.disabledMethods().forEach(method -> setMethodDisabled(method, true));
+    long eventNumberOffset = change.eventNumberOffset();
     WorldSettings settings = configuration.settings();
     return replaceRuntimeSettings(
         Math.max(settings.eventNumberOffset(), eventNumberOffset),
         settings.activatedFormatVersion(),
-        Math.max(settings.createRestoreId(timeMillis), eventNumberOffset + 1));
+        Math.max(settings.createRestoreId(change.timeMillis()), eventNumberOffset + 1));
   }
 
   /** Keeps the active release, which the caller must have activated. */

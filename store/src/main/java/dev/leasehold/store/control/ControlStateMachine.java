@@ -141,8 +141,7 @@ public final class ControlStateMachine implements StateMachine {
           state.setMethodDisabled(method, isDisabled);
       case ControlChange.AddTokenKey(TokenKey key) -> state.addTokenKey(key);
       case ControlChange.RemoveTokenKey(String keyId) -> state.removeTokenKey(keyId);
-      case ControlChange.RecordImport(long timeMillis, long eventNumberOffset) ->
-          state.recordImport(timeMillis, eventNumberOffset);
+      case ControlChange.RecordImport imported -> state.recordImport(imported);
       case ControlChange.ActivateFormat(int version) -> state.activateFormat(version);
       case ControlChange.RecordDataLoss(long timeMillis) -> state.recordDataLoss(timeMillis);
       case ControlChange.AdoptSettings adopt -> adoptSettings(adopt);

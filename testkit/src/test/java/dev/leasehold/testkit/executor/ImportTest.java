@@ -1,5 +1,6 @@
 package dev.leasehold.testkit.executor;
 
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -167,6 +168,22 @@ class ImportTest extends ExecutorTestBase {
     assertThat(listDeadLetters())
         .extracting(DeadLetterContent::method)
         .containsExactly("local", "exported");
+  }
+
+  @Test
+  void repeatedImportDoesNotRestoreADeletedDeadLetter() {
+    List<RuntimeRecord> records = List.of(new RuntimeRecord.DeadLetter(LATE_ID, 1, new byte[1]));
+    var deletion = new ShardRequest.DeleteDeadLetter(LATE_ID, 1);
+    List<Integer> letterCounts = new ArrayList<>();
+    for (String exportDigest : List.of("first", "first", "second")) {
+      cluster.sendRequest(LATE_SHARD_ID, new ShardRequest.ImportRuntimeRecords(records, exportDigest));
+      takeCut(letterCounts.size());
+      var page = (ShardResponse.RuntimeRecordPage) cluster.sendRequest(
+          LATE_SHARD_ID, new ShardRequest.ReadCutRuntimeRecords(letterCounts.size(), new byte[0]));
+      letterCounts.add(page.records().size());
+      cluster.sendRequest(LATE_SHARD_ID, deletion);
+    }
+    assertThat(letterCounts).containsExactly(1, 0, 1);
   }
 
   @Test

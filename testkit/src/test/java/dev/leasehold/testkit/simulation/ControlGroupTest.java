@@ -91,6 +91,25 @@ class ControlGroupTest {
   }
 
   @Test
+  void repeatedImportOfAnExportChangesNoSettings() {
+    var change = new ControlChange.RecordImport(1, 0, "first", List.of("orc.attack"));
+    awaitResult(client.applyChange(change));
+    assertThat(awaitResult(client.fetchConfiguration()).settings().disabledMethods())
+        .containsExactly("orc.attack");
+    awaitResult(client.applyChange(new ControlChange.SetMethodDisabled("orc.attack", false)));
+    var settings = awaitResult(client.fetchConfiguration()).settings();
+    STORES.forEach(this::killProcess);
+    STORES.forEach(this::startStore);
+
+    awaitResult(client.applyChange(change));
+
+    assertThat(awaitResult(client.fetchConfiguration()).settings()).isEqualTo(settings);
+    awaitResult(client.applyChange(new ControlChange.RecordImport(1, 0, "second", List.of())));
+    assertThat(awaitResult(client.fetchConfiguration()).settings().getRestoreId())
+        .isGreaterThan(settings.getRestoreId());
+  }
+
+  @Test
   void workerReadsEarlierReleaseWhileTheGroupHasNoMajority() {
     for (int number = 1; number <= 2; number++) {
       awaitResult(client.applyChange(createAddition("orc", number)));

@@ -105,7 +105,7 @@ final class RequestHandler {
       case ShardRequest.ImportRuntimeRecords imported ->
           proposeForObjects(
               imported.records().stream().map(RuntimeRecord::objectId).toList(),
-              new Command.ImportRuntimeRecords(imported.records()),
+              new Command.ImportRuntimeRecords(imported.records(), imported.exportDigest()),
               callback);
       case ShardRequest.SetImportPhase set ->
           placement.getImportGate().setPhase(set.importId(), set.phase(), callback);

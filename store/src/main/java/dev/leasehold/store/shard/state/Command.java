@@ -133,7 +133,7 @@ public sealed interface Command {
   record ReserveHolders(List<String> objectIds, boolean isReserved) implements Command {}
 
   @Tag(32)
-  record ImportRuntimeRecords(List<RuntimeRecord> records) implements Command {
+  record ImportRuntimeRecords(List<RuntimeRecord> records, @Added @Nullable String exportDigest) implements Command {
     public int estimateBytes() {
       return ShardRequest.CODEC.encode(new ShardRequest.ImportRuntimeRecords(records)).length;
     }
