@@ -13,9 +13,12 @@ and that reported every entry as undone.
 A cancellation keeps feeds reserved, as it does holders, and names them. Raising the restore ID only at the end was rejected:
 entries that were published before that would hide where the export ends.
 
+A model reading this fix noticed that it still released the segments of such a feed, so its consumers would pass over their entries. A
+segment now stays reserved if its queue exists or stays reserved.
+
 ## Cost
 
-Entries for such a feed wait until its line is imported.
+Entries for such a feed wait until its line is imported, as do the readers of a reserved segment.
 
 ## Test
 

@@ -16,9 +16,13 @@ public final class ImportCanceller {
   /**
    * The {@code reservedHolders} stay reserved, because imported items name them as their holder. So
    * do the {@code reservedFeeds}: an empty feed would make its consumers delete all their entries.
+   * The {@code reservedSegments} have entries of queues that exist or stay reserved.
    */
   public record Result(
-      int releasedCount, List<String> reservedHolders, List<String> reservedFeeds) {}
+      int releasedCount,
+      List<String> reservedHolders,
+      List<String> reservedFeeds,
+      List<String> reservedSegments) {}
 
   private ImportCanceller() {}
 
@@ -27,12 +31,17 @@ public final class ImportCanceller {
     Set<String> reservedIds = ConcurrentHashMap.newKeySet();
     Set<String> holders = ConcurrentHashMap.newKeySet();
     Set<String> existingHolders = ConcurrentHashMap.newKeySet();
+    Set<String> queueIds = ConcurrentHashMap.newKeySet();
     Auditor.auditWorld(
         client,
         progressListener,
         (header, log) -> {
           if ((header.flags() & ObjectFlags.HOLDER_RESERVED) != 0) {
             existingHolders.add(header.objectId());
+          }
+          if ((header.flags() & ObjectFlags.EXISTS) != 0
+              && header.objectId().startsWith(RuntimeTypes.PREFIX)) {
+            queueIds.add(header.objectId());
           }
           String holder = log.getExchanges().getLedger().getHolder();
           if ((header.flags() & ObjectFlags.IMPORT_RESERVED) != 0) {
@@ -50,6 +59,10 @@ public final class ImportCanceller {
             .sorted()
             .toList();
     feeds.forEach(reservedIds::remove);
+    queueIds.addAll(feeds);
+    List<String> segments =
+        reservedIds.stream().filter(objectId -> isSegmentOf(objectId, queueIds)).sorted().toList();
+    segments.forEach(reservedIds::remove);
     DataClient dataClient = new DataClient(client);
     dataClient.sendInBatches(
         DataRoute.RESERVE_HOLDERS,
@@ -61,6 +74,14 @@ public final class ImportCanceller {
         List.copyOf(reservedIds),
         batch -> new ShardRequest.ReserveIds(batch, false),
         _ -> {});
-    return new Result(reservedIds.size(), holders.stream().sorted().toList(), feeds);
+    return new Result(reservedIds.size(), holders.stream().sorted().toList(), feeds, segments);
+  }
+
+  /** The key of a segment is its queue's type and key, and a slot, with colons between them. */
+  private static boolean isSegmentOf(String objectId, Set<String> queueIds) {
+    String prefix = RuntimeTypes.SEGMENT.name() + "/";
+    return objectId.startsWith(prefix)
+        && queueIds.contains(
+            objectId.substring(prefix.length()).replaceFirst("([^:]*):(.*):[0-9]+$", "$1/$2"));
   }
 }

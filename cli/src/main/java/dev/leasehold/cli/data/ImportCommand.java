@@ -158,6 +158,11 @@ public final class ImportCommand implements Callable<Integer> {
           " These feeds stay reserved until their lines are imported, or their consumers would delete all entries: "
               + abbreviateIds(result.reservedFeeds());
     }
+    if (!result.reservedSegments().isEmpty()) {
+      text +=
+          " These segments stay reserved until their lines are imported, or their queues would lose entries: "
+              + abbreviateIds(result.reservedSegments());
+    }
     output.print(new ObjectMapper().valueToTree(result), text);
   }
 

@@ -366,7 +366,11 @@ final class RepairClusterTest {
 
   @Test
   void cancelledImportKeepsItsFeedReserved() throws Exception {
-    String line = "{'id':'leasehold-feed/cancelled','state':{}}";
+    String line = """
+        {'id':'leasehold-feed/cancelled','state':{}}
+        {'id':'leasehold-segment/leasehold-feed:cancelled:0','state':{}}
+        {'id':'leasehold-segment/leasehold-feed:other:0','state':{}}
+        """;
     assertThatThrownBy(
             () ->
                 importLine(
@@ -377,7 +381,7 @@ final class RepairClusterTest {
         .hasStackTraceContaining("interrupted");
 
     assertThat(runCommand("import", "--cancel").requireSuccess())
-        .contains("leasehold-feed/cancelled");
+        .contains("leasehold-feed/cancelled", "leasehold-feed:cancelled:0").doesNotContain("leasehold-feed:other:0");
 
     importLine(line, () -> {});
   }
