@@ -9,13 +9,14 @@ have lasted a day. Players can use no other IDs.
 
 **Fix.** A shard keeps the periods in which the timestamps of its consumed IDs lie. When the majority's time is below the watermark, the
 leader logs a lower one, with the periods that may have been deleted. Those stay expired. The entry lists them because replicas that were
-upgraded from different checkpoints know different supersets. The import of an export marks all earlier time as used.
-At first every import did, so a model testing this fix kept the outage with one plain line.
+upgraded from different checkpoints know different supersets. At first every import marked all earlier time as used, so a model testing
+this fix kept the outage with one plain line, and then with an export. A runtime file now lists the periods that its shards may have deleted, and
+every importing shard keeps those expired. An imported ID that is too old to store marks its own time as used.
 
 **Cost.** A search of the periods per call, which was not timed. Until real time reaches the wrong reading, every new ID costs a read of storage.
 An ID that was refused as expired, and never ran, can run after the correction if it is dated later than that.
 
 **Limit.** If the world served calls on the wrong clocks for over 11 minutes, it has deleted IDs of that period. No store can tell a new ID
-of that period from a deleted one, so both are refused. An export does not list its periods, so the outage remains if one was imported on the wrong clocks.
+of that period from a deleted one, so both are refused. An export of 0.3.0 or earlier does not list its periods, so the outage remains if one was imported on the wrong clocks.
 
 **Tests.** `CorrectedClockTest` and `CallTableTest.consumesNoIdTwiceWhileTheWatermarkMovesBothWays`.

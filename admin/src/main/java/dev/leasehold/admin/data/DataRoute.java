@@ -29,12 +29,19 @@ public record DataRoute<Q, R>(String name, Codec<Q> requestCodec, Codec<R> respo
   public record EventNumbering(long offset) {}
 
   /** What a cluster adopts once from the runtime file whose digest is {@code exportDigest}. */
-  public record ExportedSettings(String exportDigest, long eventNumberOffset, List<String> disabledMethods) {}
+  public record ExportedSettings(
+      String exportDigest, long eventNumberOffset, List<String> disabledMethods) {}
 
   public static final DataRoute<ShardResponse.Done, DisabledMethods> READ_DISABLED_METHODS =
       defineRoute("read-disabled-methods", ShardResponse.Done.class, DisabledMethods.class);
   public static final DataRoute<ExportedSettings, ShardResponse.Done> RECORD_IMPORT =
       defineRoute("record-import", ExportedSettings.class, ShardResponse.Done.class);
+  public static final DataRoute<ShardRequest.ImportExpiredPeriods, ShardResponse.Done>
+      IMPORT_EXPIRED_PERIODS =
+          defineRoute(
+              "import-expired-periods",
+              ShardRequest.ImportExpiredPeriods.class,
+              ShardResponse.Done.class);
   public static final DataRoute<ImportBatch, CheckedBatch> CHECK_LINES =
       defineRoute("check-lines", ImportBatch.class, CheckedBatch.class);
   public static final DataRoute<ImportBatch, ShardResponse.Imported> IMPORT_LINES =

@@ -103,12 +103,17 @@ public final class ImportSession implements AutoCloseable {
   private void importRuntimeFile(RuntimeFile file, Consumer<String> progressListener)
       throws IOException, InterruptedException {
     DataRoute.ExportedSettings settings = file.getSettings();
+    client.sendRequest(DataRoute.IMPORT_EXPIRED_PERIODS, file.getExpiredPeriods());
     file.readRecords(
-        page -> client.sendRequest(DataRoute.IMPORT_RUNTIME_RECORDS, new ShardRequest.ImportRuntimeRecords(page.records(), settings.exportDigest())));
+        page ->
+            client.sendRequest(
+                DataRoute.IMPORT_RUNTIME_RECORDS,
+                new ShardRequest.ImportRuntimeRecords(page.records(), settings.exportDigest())));
     client.sendRequest(DataRoute.RECORD_IMPORT, settings);
     if (!settings.disabledMethods().isEmpty()) {
       progressListener.accept(
-          "Disabled by the first run of this import, as in the exported world: " + String.join(", ", settings.disabledMethods()));
+          "Disabled by the first run of this import, as in the exported world: "
+              + String.join(", ", settings.disabledMethods()));
     }
   }
 

@@ -1,12 +1,11 @@
 package dev.leasehold.admin.data;
 
-import java.security.DigestInputStream;
-import java.util.HexFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.leasehold.object.bulk.ObjectHistory;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.codec.DecodingException;
+import dev.leasehold.protocol.shard.CallIdPeriod;
 import dev.leasehold.protocol.shard.RuntimeRecord;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
@@ -19,11 +18,15 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
@@ -37,10 +40,10 @@ import org.jspecify.annotations.Nullable;
  * every line.
  *
  * <p>It is one gzip stream, whose trailer detects damage: a header line, the SHA-256 of the
- * export's lines, and one section each of records, histories, disabled methods and event numbering.
- * A section has pages that each follow their 4-byte length, and ends with a length of 0. Format 1
- * has only the header and the records, format 2 ends with the histories, and format 3 with the
- * disabled methods.
+ * export's lines, and one section each of records, histories, disabled methods, event numbering and
+ * expired periods of call IDs. A section has pages that each follow their 4-byte length, and ends
+ * with a length of 0. Format 1 has only the header and the records, format 2 ends with the
+ * histories, and format 3 with the disabled methods.
  */
 public final class RuntimeFile {
   private static final byte[] FORMAT_1_HEADER =
@@ -60,12 +63,16 @@ public final class RuntimeFile {
   private static final Codec<DataRoute.EventNumbering> NUMBERING_CODEC =
       Codec.of(DataRoute.EventNumbering.class);
 
+  private static final Codec<CallIdPeriod> PERIOD_CODEC = Codec.of(CallIdPeriod.class);
+
   private final Path path;
   private final Summary summary;
 
   /** The parts that stay in memory. {@code linesDigest} is null for format 1. */
   private record Summary(
-      byte @Nullable [] linesDigest, DataRoute.ExportedSettings settings) {}
+      byte @Nullable [] linesDigest,
+      DataRoute.ExportedSettings settings,
+      @Nullable List<CallIdPeriod> expiredPeriods) {}
 
   record HistoryPage(Map<String, ObjectHistory> historiesById) {
     static final Codec<HistoryPage> CODEC = Codec.of(HistoryPage.class);
@@ -101,6 +108,7 @@ public final class RuntimeFile {
     DataOutputStream data = new DataOutputStream(compressed);
     data.write(HEADER);
     data.write(linesDigest);
+    Set<CallIdPeriod> expiredPeriods = new LinkedHashSet<>();
     for (int shardId = 0; shardId < cut.getShardCount(); shardId++) {
       byte[] lastKey = {};
       do {
@@ -108,6 +116,7 @@ public final class RuntimeFile {
         if (!page.records().isEmpty()) {
           writePage(data, PAGE_CODEC.encode(new ShardRequest.ImportRuntimeRecords(page.records())));
         }
+        expiredPeriods.addAll(page.expiredPeriods());
         lastKey = page.lastKey();
       } while (lastKey.length > 0);
     }
@@ -123,11 +132,19 @@ public final class RuntimeFile {
     data.writeInt(0);
     writePage(data, NUMBERING_CODEC.encode(cut.getEventNumbering()));
     data.writeInt(0);
+    for (CallIdPeriod period : expiredPeriods) {
+      writePage(data, PERIOD_CODEC.encode(period));
+    }
+    data.writeInt(0);
     compressed.finish();
   }
 
   DataRoute.ExportedSettings getSettings() {
     return summary.settings();
+  }
+
+  ShardRequest.ImportExpiredPeriods getExpiredPeriods() {
+    return new ShardRequest.ImportExpiredPeriods(summary.expiredPeriods());
   }
 
   Path getPath() {
@@ -170,9 +187,12 @@ public final class RuntimeFile {
       throws IOException, InterruptedException {
     MessageDigest contentDigest = BackupManifest.createDigest();
     try (InputStream input = Files.newInputStream(file);
-        DataInputStream data = new DataInputStream(new DigestInputStream(new GZIPInputStream(input, BUFFER_BYTES), contentDigest))) {
+        DataInputStream data =
+            new DataInputStream(
+                new DigestInputStream(new GZIPInputStream(input, BUFFER_BYTES), contentDigest))) {
       int format = findFormat(data.readNBytes(HEADER.length));
       byte[] digest = null;
+      List<CallIdPeriod> expiredPeriods = null;
       List<String> disabledMethods = new ArrayList<>();
       AtomicLong eventNumberOffset = new AtomicLong();
       if (format >= 2) {
@@ -184,6 +204,8 @@ public final class RuntimeFile {
         }
         if (format >= 4) {
           readSection(data, NUMBERING_CODEC, page -> eventNumberOffset.set(page.offset()));
+          expiredPeriods = new ArrayList<>();
+          readSection(data, PERIOD_CODEC, expiredPeriods::add);
         }
       } else if (format == 1) {
         readSection(data, PAGE_CODEC, recordHandler);
@@ -194,7 +216,13 @@ public final class RuntimeFile {
       if (data.read() >= 0) {
         throw new DecodingException("data follows the last page");
       }
-      return new Summary(digest, new DataRoute.ExportedSettings(HexFormat.of().formatHex(contentDigest.digest()), eventNumberOffset.get(), disabledMethods));
+      return new Summary(
+          digest,
+          new DataRoute.ExportedSettings(
+              HexFormat.of().formatHex(contentDigest.digest()),
+              eventNumberOffset.get(),
+              disabledMethods),
+          expiredPeriods);
     } catch (EOFException | ZipException | DecodingException error) {
       throw new IOException(
           file + " is damaged, or is not the runtime file of an export: " + error, error);

@@ -234,4 +234,11 @@ public sealed interface ShardRequest {
   /** Answered with a {@link ShardResponse.SegmentWritePage} of the cut's unconsumed messages. */
   @Tag(81)
   record ReadCutSegmentWrites(long cutId, byte[] afterKey) implements ShardRequest {}
+
+  /**
+   * Keeps the call IDs of {@code periods} expired, because an exported world has deleted them. Null
+   * stands for all that are expired now, for an export of formats 1 to 3.
+   */
+  @Tag(82)
+  record ImportExpiredPeriods(@Nullable List<CallIdPeriod> periods) implements ShardRequest {}
 }

@@ -100,9 +100,9 @@ public sealed interface ShardResponse {
     }
   }
 
-  /** The last page has an empty {@code lastKey}. Any page may have no records. */
+  /** The last page has an empty {@code lastKey}. Any page may have no records. The first has the {@code expiredPeriods}, whose used call IDs the shard may have deleted. */
   @Tag(8)
-  record RuntimeRecordPage(List<RuntimeRecord> records, byte[] lastKey) implements ShardResponse {}
+  record RuntimeRecordPage(List<RuntimeRecord> records, byte[] lastKey, List<CallIdPeriod> expiredPeriods) implements ShardResponse {}
 
   /** Answers {@link ShardRequest.SetSettings} if the shard has a higher settings version. */
   @Tag(61)

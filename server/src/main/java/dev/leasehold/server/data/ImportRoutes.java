@@ -55,14 +55,25 @@ final class ImportRoutes {
     DataRoutes.addBinaryRoute(routes, DataRoute.RESERVE_HOLDERS, this::reserveHolders);
     DataRoutes.addBinaryRoute(routes, DataRoute.IMPORT_LINES, this::importLines);
     DataRoutes.addBinaryRoute(routes, DataRoute.IMPORT_OBJECTS, this::importObjects);
+    DataRoutes.addBinaryRoute(
+        routes,
+        DataRoute.IMPORT_EXPIRED_PERIODS,
+        request -> {
+          shards.sendToAllShards(request, ShardRequests.DEFAULT_TIMEOUT);
+          return new ShardResponse.Done();
+        });
     DataRoutes.addBinaryRoute(routes, DataRoute.READ_RELEASE, _ -> fetchRelease());
-    
+
     DataRoutes.addBinaryRoute(
         routes,
         DataRoute.RECORD_IMPORT,
         exported -> {
           cluster.applyChange(
-              new ControlChange.RecordImport(cluster.getTimeMillis(), exported.eventNumberOffset(), exported.exportDigest(), exported.disabledMethods()));
+              new ControlChange.RecordImport(
+                  cluster.getTimeMillis(),
+                  exported.eventNumberOffset(),
+                  exported.exportDigest(),
+                  exported.disabledMethods()));
           return new ShardResponse.Done();
         });
     DataRoutes.addBinaryRoute(
@@ -70,7 +81,9 @@ final class ImportRoutes {
         DataRoute.IMPORT_RUNTIME_RECORDS,
         request -> {
           shards.sendByObjectId(
-              request.records(), RuntimeRecord::objectId, records -> new ShardRequest.ImportRuntimeRecords(records, request.exportDigest()));
+              request.records(),
+              RuntimeRecord::objectId,
+              records -> new ShardRequest.ImportRuntimeRecords(records, request.exportDigest()));
           return new ShardResponse.Done();
         });
     DataRoutes.addBinaryRoute(

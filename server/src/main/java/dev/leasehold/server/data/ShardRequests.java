@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
  * ApiException}.
  */
 final class ShardRequests {
-  private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(60);
+  static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(60);
 
   private final ClusterAccess cluster;
 

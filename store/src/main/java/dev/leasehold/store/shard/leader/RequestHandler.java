@@ -107,6 +107,8 @@ final class RequestHandler {
               imported.records().stream().map(RuntimeRecord::objectId).toList(),
               new Command.ImportRuntimeRecords(imported.records(), imported.exportDigest()),
               callback);
+      case ShardRequest.ImportExpiredPeriods imported ->
+          proposer.propose(new Command.ImportExpiredPeriods(imported.periods()), callback);
       case ShardRequest.SetImportPhase set ->
           placement.getImportGate().setPhase(set.importId(), set.phase(), callback);
       case ShardRequest.RenewImportPhase renew ->

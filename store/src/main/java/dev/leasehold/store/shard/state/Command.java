@@ -3,6 +3,7 @@ package dev.leasehold.store.shard.state;
 import dev.leasehold.protocol.codec.Added;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.codec.Tag;
+import dev.leasehold.protocol.shard.CallIdPeriod;
 import dev.leasehold.protocol.shard.ChannelMessage;
 import dev.leasehold.protocol.shard.ImportPhase;
 import dev.leasehold.protocol.shard.Quarantine;
@@ -132,8 +133,12 @@ public sealed interface Command {
   @Tag(73)
   record ReserveHolders(List<String> objectIds, boolean isReserved) implements Command {}
 
+  @Tag(82)
+  record ImportExpiredPeriods(@Nullable List<CallIdPeriod> periods) implements Command {}
+
   @Tag(32)
-  record ImportRuntimeRecords(List<RuntimeRecord> records, @Added @Nullable String exportDigest) implements Command {
+  record ImportRuntimeRecords(List<RuntimeRecord> records, @Added @Nullable String exportDigest)
+      implements Command {
     public int estimateBytes() {
       return ShardRequest.CODEC.encode(new ShardRequest.ImportRuntimeRecords(records)).length;
     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.object.ObjectReply;
+import dev.leasehold.protocol.shard.CallIdPeriod;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.ObjectHeader;
 import dev.leasehold.protocol.shard.RuntimeRecord;
@@ -29,9 +30,11 @@ public final class RuntimeRecordReader {
   public static ShardResponse.RuntimeRecordPage readPage(
       StorageView view, int shardCount, byte[] afterKey, int pageBytes) {
     RuntimeRecordReader reader = new RuntimeRecordReader();
+    List<CallIdPeriod> expiredPeriods = List.of();
     if (afterKey.length == 0) {
-      ShardMetadata.readFrom(view, shardCount)
-          .calls()
+      CallTable.Row calls = ShardMetadata.readFrom(view, shardCount).calls();
+      expiredPeriods = calls.listExpiredPeriods();
+      calls
           .runningDigests()
           .forEach((call, digest) -> reader.addCall(call, digest, OMITTED_HANDLER_REPLY));
     }
@@ -44,7 +47,7 @@ public final class RuntimeRecordReader {
           reader.addEntry(key, value);
           return reader.scannedBytes < pageBytes;
         });
-    return new ShardResponse.RuntimeRecordPage(reader.records, reader.lastKey);
+    return new ShardResponse.RuntimeRecordPage(reader.records, reader.lastKey, expiredPeriods);
   }
 
   private void addEntry(byte[] key, byte[] value) {
