@@ -53,10 +53,18 @@ public record Release(
     List<ReplacedVersion> replaced = new ArrayList<>(active.replacedVersions);
     for (Release running : List.of(base, active)) {
       for (TypeManifest type : running.manifest.types()) {
+        TypeManifest current = active.manifest.findType(type.name());
+        TypeManifest next = manifest.findType(type.name());
+        boolean isReplaced = next == null || next.stateVersion() != type.stateVersion();
+        if (isReplaced
+            && (current == null || current.stateVersion() != type.stateVersion())
+            && active.findLastRelease(type.name(), type.stateVersion()) != 0) {
+          // A canary has replaced the base's version already, and may have followed another one.
+          continue;
+        }
         replaced.removeIf(
             entry -> entry.type.equals(type.name()) && entry.stateVersion == type.stateVersion());
-        TypeManifest next = manifest.findType(type.name());
-        if (next == null || next.stateVersion() != type.stateVersion()) {
+        if (isReplaced) {
           replaced.add(new ReplacedVersion(type.name(), type.stateVersion(), active.number));
         }
       }
