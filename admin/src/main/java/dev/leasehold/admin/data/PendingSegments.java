@@ -1,20 +1,22 @@
 package dev.leasehold.admin.data;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.leasehold.admin.client.AdminClient;
+import dev.leasehold.object.log.ObjectLog;
+import dev.leasehold.protocol.release.RuntimeTypes;
+import dev.leasehold.protocol.shard.ObjectFlags;
+import dev.leasehold.protocol.shard.ObjectHeader;
+import dev.leasehold.protocol.shard.ObjectImage;
+import dev.leasehold.protocol.shard.ShardResponse;
+import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.Arrays;
-import java.io.IOException;
 import org.jspecify.annotations.Nullable;
-import com.fasterxml.jackson.databind.JsonNode;
-import dev.leasehold.protocol.shard.ShardResponse;
-import dev.leasehold.protocol.shard.ObjectImage;
-import dev.leasehold.protocol.shard.ObjectHeader;
-import dev.leasehold.protocol.shard.ObjectFlags;
-import dev.leasehold.object.log.ObjectLog;
-import dev.leasehold.protocol.release.RuntimeTypes;
-import dev.leasehold.admin.client.AdminClient;
+
 /**
  * The segments whose entries are in unconsumed messages of a cut. Their queue has removed those
  * entries from its own state, so an export must apply the messages.
@@ -23,7 +25,8 @@ final class PendingSegments {
   private record PendingState(long firstOffset, Spool.Slice json) {}
 
   private final Spool spool;
-  private final NavigableMap<byte[], PendingState> statesByKey = new TreeMap<>(Arrays::compareUnsigned);
+  private final NavigableMap<byte[], PendingState> statesByKey =
+      new TreeMap<>(Arrays::compareUnsigned);
 
   PendingSegments(Spool spool) {
     this.spool = spool;
@@ -48,10 +51,15 @@ final class PendingSegments {
     }
   }
 
-  /** Removes the first segment if its UTF-8 ID precedes {@code endKey}, which may be null for any. */
+  /**
+   * Removes the first segment if its UTF-8 ID precedes {@code endKey}, which may be null for any.
+   */
   @Nullable ObjectImage takeSegmentBefore(byte @Nullable [] endKey) throws IOException {
-    var first = (endKey == null ? statesByKey : statesByKey.headMap(endKey, false)).pollFirstEntry();
-    return first == null ? null : createImage(new String(first.getKey(), UTF_8), first.getValue(), 1);
+    var first =
+        (endKey == null ? statesByKey : statesByKey.headMap(endKey, false)).pollFirstEntry();
+    return first == null
+        ? null
+        : createImage(new String(first.getKey(), UTF_8), first.getValue(), 1);
   }
 
   /** Returns {@code image} after its pending write, if it has one. {@code key} is its UTF-8 ID. */
@@ -70,12 +78,14 @@ final class PendingSegments {
         : image;
   }
 
-  private ObjectImage createImage(String objectId, PendingState pending, long version) throws IOException {
+  private ObjectImage createImage(String objectId, PendingState pending, long version)
+      throws IOException {
     ObjectLog log = ObjectLog.createEmpty(objectId);
-    log.getScript().setStateJson(spool.readValue(pending.json()), RuntimeTypes.SEGMENT.stateVersion());
+    log.getScript()
+        .setStateJson(spool.readValue(pending.json()), RuntimeTypes.SEGMENT.stateVersion());
     return new ObjectImage(
         new ObjectHeader(objectId, 0, 0, 0, 0, ObjectFlags.EXISTS, 0, 0, 0, null),
-        List.of(log.encodeChanges(version, version)));
+        List.of(log.encodeChanges(version, version, List.of())));
   }
 
   /** Returns -1 if the segment has no entries. */

@@ -1,6 +1,7 @@
 package dev.leasehold.object.bulk;
 
 import dev.leasehold.object.log.ObjectLog;
+import dev.leasehold.object.log.SkippedVersions;
 import dev.leasehold.protocol.asset.MoveRecord;
 import dev.leasehold.protocol.codec.Added;
 import dev.leasehold.protocol.shard.ObjectFlags;
@@ -13,12 +14,19 @@ import java.util.List;
  * @param moves oldest first
  * @param unchangedVersionCount how many earlier versions had the same state, inventory and balances
  * @param isDormant the object did not tick, although it had not stopped its ticks
+ * @param skippedVersions exceptions among the unchanged versions
  */
 public record ObjectHistory(
     long version,
     List<MoveRecord> moves,
     @Added long unchangedVersionCount,
-    @Added boolean isDormant) {
+    @Added boolean isDormant,
+    @Added List<SkippedVersions> skippedVersions) {
+  public ObjectHistory(
+      long version, List<MoveRecord> moves, long unchangedVersionCount, boolean isDormant) {
+    this(version, moves, unchangedVersionCount, isDormant, List.of());
+  }
+
   public static final ObjectHistory NONE = new ObjectHistory(1, List.of(), 0, false);
 
   /** {@code flags} are the object's {@link ObjectFlags}. */
@@ -27,7 +35,8 @@ public record ObjectHistory(
         log.getVersion(),
         moves,
         log.getVersion() - log.getContentVersion(),
-        (flags & ObjectFlags.TICKING) == 0 && !log.getSchedule().isStopped());
+        (flags & ObjectFlags.TICKING) == 0 && !log.getSchedule().isStopped(),
+        log.listSkippedVersions());
   }
 
   /** Returns the history after a change of the content that was made outside of a turn. */

@@ -105,7 +105,7 @@ public record ObjectLine(
         flags,
         tickNumber,
         log.getWakeTimeMillis(),
-        log.encodeChanges(history.version(), history.version() - history.unchangedVersionCount()),
+        log.encodeChanges(history.version(), history.version() - history.unchangedVersionCount(), history.skippedVersions()),
         computeOriginDigest());
   }
 

@@ -1,5 +1,7 @@
 package dev.leasehold.object.log;
 
+import java.util.ArrayList;
+import java.util.stream.Stream;
 import dev.leasehold.object.exchange.ExchangeAgent;
 import dev.leasehold.object.inventory.AssetLedger;
 import dev.leasehold.object.schedule.ObjectTimer;
@@ -45,6 +47,9 @@ public final class ObjectLog {
   /** An empty section. See {@link #requestHandlerSnapshot}. */
   private static final int HANDLER_SNAPSHOT_REQUEST_SECTION = 9;
 
+  /** Has {@link SkippedVersions}, and raises the version to the last of them. */
+  private static final int SKIPPED_VERSIONS_SECTION = 10;
+
   /** The log's size, in snapshots, at which a snapshot begins although a handler is suspended. */
   private static final int SUSPENDED_GROWTH_FACTOR = 3;
 
@@ -73,7 +78,15 @@ public final class ObjectLog {
   /** Null between records while no handler sleeps. */
   private @Nullable SleepTable sleeps;
 
+  /** Those above {@link #contentVersion}. */
+  private List<SkippedVersions> skippedVersions = List.of();
+
+  /** See {@link #skipVersionsThrough}. */
+  private long lastSkippedVersion;
+
+  /** The version before the current turn. */
   private long version;
+
   private boolean hasUnwrittenVersion;
   private boolean isSnapshotRequested;
   private boolean hasUnwrittenHandlerSnapshotRequest;
@@ -126,6 +139,7 @@ public final class ObjectLog {
     long logBytes = 0;
     long version = 0;
     long contentVersion = 0;
+    List<SkippedVersions> skippedVersions = new ArrayList<>(0);
     SleepTable sleeps = null;
     boolean isHandlerSnapshotRequested = false;
     for (byte[] element : log) {
@@ -139,8 +153,16 @@ public final class ObjectLog {
           case VERSION_SECTION -> {
             version = input.readLong();
             contentVersion = version;
+            skippedVersions.clear();
           }
-          case NEXT_VERSION_SECTION -> contentVersion = ++version;
+          case SKIPPED_VERSIONS_SECTION -> {
+            skippedVersions.add(SkippedVersions.CODEC.read(input));
+            version = Math.max(version, skippedVersions.getLast().last());
+          }
+          case NEXT_VERSION_SECTION -> {
+contentVersion = ++version;
+skippedVersions.clear();
+}
           case SAME_CONTENT_SECTION -> version++;
           case CONTENT_VERSION_SECTION -> contentVersion = input.readLong();
           case SLEEP_SECTION -> {
@@ -168,6 +190,7 @@ public final class ObjectLog {
     loaded.isHandlerSnapshotRequested = isHandlerSnapshotRequested;
     loaded.version = version;
     loaded.contentVersion = contentVersion;
+    loaded.skippedVersions = List.copyOf(skippedVersions);
     loaded.sleeps = sleeps == null || sleeps.size() == 0 ? null : sleeps;
     loaded.compactedBytes = (long) exchanges.getLedger().getItemCount() * ESTIMATED_ITEM_BYTES;
     return loaded;
@@ -207,16 +230,27 @@ public final class ObjectLog {
    * out those that change nothing, such as a release, a snapshot chunk or another object's query.
    */
   public long getVersion() {
-    return version;
+    return hasUnwrittenVersion ? getNextVersion() : version;
+  }
+
+  private long getNextVersion() {
+    return Math.max(version, lastSkippedVersion) + 1;
+  }
+
+  /** Makes new versions exceed {@code lastVersion}. Call it before the first turn. */
+  public void skipVersionsThrough(long lastVersion) {
+    lastSkippedVersion = lastVersion;
+  }
+
+  /** Lists those that were skipped since the content last changed. */
+  public List<SkippedVersions> listSkippedVersions() {
+    return skippedVersions;
   }
 
   /** Gives the next record a new version, if it has none yet, and returns that version. */
   public long advanceVersion() {
-    if (!hasUnwrittenVersion) {
-      hasUnwrittenVersion = true;
-      version++;
-    }
-    return version;
+    hasUnwrittenVersion = true;
+    return getNextVersion();
   }
 
   public boolean hasUnwrittenVersion() {
@@ -225,14 +259,14 @@ public final class ObjectLog {
 
   /** Returns the version before the current turn. */
   public long getWrittenVersion() {
-    return hasUnwrittenVersion ? version - 1 : version;
+    return version;
   }
 
   /** Returns whether state, inventory and balances are still those of {@code objectVersion}. */
   public boolean isUnchangedSince(long objectVersion) {
     return hasContentChanges()
         ? objectVersion == getContentVersion()
-        : (objectVersion >= contentVersion && objectVersion <= getWrittenVersion());
+        : (objectVersion >= contentVersion && objectVersion <= version && skippedVersions.stream().noneMatch(skipped -> skipped.containsVersion(objectVersion)));
   }
 
   /**
@@ -240,7 +274,7 @@ public final class ObjectLog {
    * turn if that has changed the content.
    */
   public long getContentVersion() {
-    return hasContentChanges() ? getWrittenVersion() + 1 : contentVersion;
+    return hasContentChanges() ? getNextVersion() : contentVersion;
   }
 
   private boolean hasContentChanges() {
@@ -286,15 +320,28 @@ public final class ObjectLog {
   }
 
   /** As {@link #encodeChanges()}, for an object whose versions become the given ones. */
-  public byte[] encodeChanges(long newVersion, long newContentVersion) {
+  public byte[] encodeChanges(long newVersion, long newContentVersion, List<SkippedVersions> skipped) {
+    version = newVersion;
+    contentVersion = newContentVersion;
+    skippedVersions = skipped;
     ByteWriter output = new ByteWriter();
-    output.writeByte(VERSION_SECTION);
-    output.writeLong(newVersion);
-    if (newContentVersion != newVersion) {
-      output.writeByte(CONTENT_VERSION_SECTION);
-      output.writeLong(newContentVersion);
-    }
+    writeAllVersions(output);
     return appendChanges(output);
+  }
+
+  private void writeAllVersions(ByteWriter output) {
+    output.writeByte(VERSION_SECTION);
+    output.writeLong(version);
+    if (contentVersion != version) {
+      output.writeByte(CONTENT_VERSION_SECTION);
+      output.writeLong(contentVersion);
+    }
+    skippedVersions.forEach(skipped -> writeSkippedVersions(output, skipped));
+  }
+
+  private static void writeSkippedVersions(ByteWriter output, SkippedVersions skipped) {
+    output.writeByte(SKIPPED_VERSIONS_SECTION);
+    SkippedVersions.CODEC.write(output, skipped);
   }
 
   private byte[] appendChanges(ByteWriter output) {
@@ -369,12 +416,7 @@ public final class ObjectLog {
       script.beginSnapshot();
       exchanges.beginSnapshot();
       schedule.takeSnapshot();
-      output.writeByte(VERSION_SECTION);
-      output.writeLong(version);
-      if (contentVersion != version) {
-        output.writeByte(CONTENT_VERSION_SECTION);
-        output.writeLong(contentVersion);
-      }
+      writeAllVersions(output);
       if (sleeps != null) {
         sleeps.takeSnapshot();
       }
@@ -429,7 +471,16 @@ public final class ObjectLog {
   private void writeVersion(ByteWriter output) {
     if (hasUnwrittenVersion) {
       hasUnwrittenVersion = false;
-      contentVersion = hasContentChanges() ? version : contentVersion;
+      if (version < lastSkippedVersion) {
+        SkippedVersions skipped = new SkippedVersions(version + 1, lastSkippedVersion);
+        skippedVersions = Stream.concat(skippedVersions.stream(), Stream.of(skipped)).toList();
+        writeSkippedVersions(output, skipped);
+      }
+      version = getNextVersion();
+      if (hasContentChanges()) {
+        contentVersion = version;
+        skippedVersions = List.of();
+      }
       output.writeByte(contentVersion == version ? NEXT_VERSION_SECTION : SAME_CONTENT_SECTION);
     }
   }

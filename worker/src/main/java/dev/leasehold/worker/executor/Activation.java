@@ -176,6 +176,8 @@ final class Activation extends SchedulerEntry {
   void completeLoad(ObjectLog loadedLog) {
     checkState(log == null && !isDiscarded, "load");
     log = loadedLog;
+    // The offset is the time of the latest restore in microseconds, so it is above undone versions.
+    loadedLog.skipVersionsThrough(registration.getSettings().eventNumberOffset());
     if (isReservedHolder) {
       loadedLog.getExchanges().getLedger().expectImportedItems();
     }
