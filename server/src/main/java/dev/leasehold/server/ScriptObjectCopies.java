@@ -1,5 +1,7 @@
 package dev.leasehold.server;
 
+import java.util.function.ToLongFunction;
+import dev.leasehold.script.StoreConstraints;
 import dev.leasehold.gateway.admin.ObjectCopies;
 import dev.leasehold.object.log.ObjectLog;
 import dev.leasehold.object.schedule.ObjectTimer;
@@ -42,7 +44,7 @@ final class ScriptObjectCopies implements ObjectCopies {
   /** Uses a thread of its own, because the watchdog may stop the thread that runs a script. */
   @Override
   public Optional<String> findMigrationFailure(
-      Release release, int targetVersion, Stream<ObjectImage> images) {
+      Release release, int targetVersion, ToLongFunction<String> getMaxTurnBytes, Stream<ObjectImage> images) {
     CompletableFuture<Optional<String>> outcome = new CompletableFuture<>();
     Consumer<String> onUnstoppableStep =
         objectId -> outcome.complete(Optional.of("the migration of " + objectId + " does not end"));
@@ -59,8 +61,7 @@ final class ScriptObjectCopies implements ObjectCopies {
                           image ->
                               migrateCopy(
                                   loaded.computeIfAbsent(release, engine::loadRelease),
-                                  targetVersion,
-                                  image)
+                                  targetVersion, getMaxTurnBytes.applyAsLong(image.header().objectId()), image)
                                   .stream())
                       .findFirst();
                 }
@@ -78,9 +79,16 @@ final class ScriptObjectCopies implements ObjectCopies {
   }
 
   private static Optional<String> migrateCopy(
-      LoadedRelease scripts, int targetVersion, ObjectImage image) {
+      LoadedRelease scripts, int targetVersion, long maxTurnBytes, ObjectImage image) {
     String objectId = image.header().objectId();
     ScriptInstance copy = ObjectLog.load(objectId, image.log()).getScript();
+    copy.setStoreConstraints(
+        new StoreConstraints() {
+          @Override
+          public long getMaxTurnBytes() {
+            return maxTurnBytes;
+          }
+        });
     int stateVersion = copy.getStateVersion();
     // The real migration waits for these handlers, whose replay would need their releases.
     copy.listHandlers()

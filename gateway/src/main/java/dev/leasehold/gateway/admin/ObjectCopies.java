@@ -1,5 +1,6 @@
 package dev.leasehold.gateway.admin;
 
+import java.util.function.ToLongFunction;
 import dev.leasehold.protocol.release.Release;
 import dev.leasehold.protocol.shard.ObjectImage;
 import java.util.List;
@@ -23,8 +24,9 @@ public interface ObjectCopies {
    * Runs the migrations of {@code release} on each of {@code images}, or its reverse migrations if
    * {@code targetVersion} is below its own version. Saves nothing.
    *
+   * @param getMaxTurnBytes returns the limit of the shard of an object ID
    * @return a description of the first failure
    */
   Optional<String> findMigrationFailure(
-      Release release, int targetVersion, Stream<ObjectImage> images);
+      Release release, int targetVersion, ToLongFunction<String> getMaxTurnBytes, Stream<ObjectImage> images);
 }

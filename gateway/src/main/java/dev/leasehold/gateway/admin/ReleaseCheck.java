@@ -1,5 +1,7 @@
 package dev.leasehold.gateway.admin;
 
+import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.protocol.shard.ShardResponse;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -48,6 +50,7 @@ final class ReleaseCheck {
   private final SuspendedHandlers handlers;
   private final Map<HandlerCode, Optional<String>> possibleUses = new HashMap<>();
   private final Map<Integer, ReleaseManifest> manifests = new HashMap<>();
+  private final Map<Integer, Long> maxTurnBytesByShard = new HashMap<>();
   private final AtomicLong checkedObjectCount = new AtomicLong();
 
   ReleaseCheck(
@@ -307,9 +310,7 @@ final class ReleaseCheck {
     Stream<ObjectImage> images =
         checksAll ? objects.readObjects(typeName, filter) : objects.readSample(typeName, filter);
     return copies.findMigrationFailure(
-        release,
-        targetVersion,
-        selectByVersion(images, needsMigration).peek(_ -> checkedObjectCount.incrementAndGet()));
+        release, targetVersion, this::getOrFetchMaxTurnBytes, selectByVersion(images, needsMigration).peek(_ -> checkedObjectCount.incrementAndGet()));
   }
 
   /**
@@ -394,5 +395,11 @@ final class ReleaseCheck {
     return manifests
         .computeIfAbsent(releaseNumber, _ -> cluster.fetchRelease(releaseNumber).manifest())
         .findType(typeName);
+  }
+
+  private long getOrFetchMaxTurnBytes(String objectId) {
+    return maxTurnBytesByShard.computeIfAbsent(
+        ObjectIds.getShardId(objectId, cluster.getShardCount()),
+        shardId -> cluster.queryShard(shardId, new ShardRequest.GetStatus(), ShardResponse.Status.class).maxTurnBytes());
   }
 }

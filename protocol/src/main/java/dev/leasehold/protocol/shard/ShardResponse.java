@@ -43,7 +43,8 @@ public sealed interface ShardResponse {
       long sentMessageCount,
       long rejectedRecordCount,
       long expiredRegistrationCount,
-      @Added long unconsumedMessageCount)
+      @Added long unconsumedMessageCount,
+      @Added long maxTurnBytes)
       implements ShardResponse {
     /**
      * Returns whether the shard stores no open work. Unlike {@link #isIdle}, it ignores waiting
@@ -100,9 +101,14 @@ public sealed interface ShardResponse {
     }
   }
 
-  /** The last page has an empty {@code lastKey}. Any page may have no records. The first has the {@code expiredPeriods}, whose used call IDs the shard may have deleted. */
+  /**
+   * The last page has an empty {@code lastKey}. Any page may have no records. The first has the
+   * {@code expiredPeriods}, whose used call IDs the shard may have deleted.
+   */
   @Tag(8)
-  record RuntimeRecordPage(List<RuntimeRecord> records, byte[] lastKey, List<CallIdPeriod> expiredPeriods) implements ShardResponse {}
+  record RuntimeRecordPage(
+      List<RuntimeRecord> records, byte[] lastKey, List<CallIdPeriod> expiredPeriods)
+      implements ShardResponse {}
 
   /** Answers {@link ShardRequest.SetSettings} if the shard has a higher settings version. */
   @Tag(61)

@@ -1,5 +1,6 @@
 package dev.leasehold.script.engine;
 
+import dev.leasehold.script.StateTooLargeException;
 import static dev.leasehold.script.Prefetch.loadHeader;
 import static java.util.Objects.requireNonNull;
 
@@ -696,7 +697,12 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
     Transaction transaction = new Transaction(getTree());
     getTree().setState(transaction, StateJsonReader.parse(json));
     try {
-      appendEntry(new LogEntry.Change(transaction.prepare(UnaryOperator.identity())));
+      byte[] changes = transaction.prepare(UnaryOperator.identity());
+      if (changes.length > getMaxTurnBytes()) {
+        transaction.rollBack();
+        throw new StateTooLargeException(changes.length, getMaxTurnBytes());
+      }
+      appendEntry(new LogEntry.Change(changes));
     } catch (InvalidValueException error) {
       transaction.rollBack();
       throw new IllegalArgumentException(error.getMessage(), error);

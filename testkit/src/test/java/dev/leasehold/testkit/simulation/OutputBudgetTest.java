@@ -97,13 +97,16 @@ class OutputBudgetTest extends ScriptedClusterTestBase {
     assertThat(callMethod("box/1", "getCount", "{}")).isEqualTo("1");
   }
 
-  @Test
-  void editFailsIfTheHeapsOfTheStoreCannotTakeIt() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void editFailsIfTheHeapsOfTheStoreCannotTakeIt(boolean hasShortJson) {
     cluster.shards.getFirst().maxEntryBytes = 1_000_000;
     cluster.shards.getFirst().deposeLeader(1);
     cluster.runFor(Duration.ofSeconds(1));
     var reply = (ObjectReply.Success) cluster.waitFor(submitCall("box/1", "receive", "{}"));
-    byte[] state = ("{\"text\":\"" + "x".repeat(1_000_000) + "\"}").getBytes(UTF_8);
+    String value =
+        hasShortJson ? "[" + "0.1,".repeat(200_000) + "0]" : '"' + "x".repeat(1_000_000) + '"';
+    byte[] state = ("{\"text\":" + value + "}").getBytes(UTF_8);
     var edit = new ObjectRequest.Edit(reply.version(), state);
     assertThat(awaitOutcome(cluster.submitRequest("box/1", GatewayMessage.CallMode.WRITE, edit)))
         .contains("heaps allow 1000000");

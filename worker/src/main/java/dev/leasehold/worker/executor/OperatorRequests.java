@@ -10,6 +10,7 @@ import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.asset.MoveRecord;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.protocol.object.ObjectRequest;
+import dev.leasehold.script.StateTooLargeException;
 import dev.leasehold.script.SuspendedHandler;
 import dev.leasehold.script.state.InvalidValueException;
 import java.io.ByteArrayOutputStream;
@@ -99,15 +100,10 @@ final class OperatorRequests {
           activation.objectId
               + " has suspended handlers; wait for them, or end them with 'handlers cancel', before editing its state");
     }
-    long maxBytes = activation.registration.getMaxTurnBytes();
-    if (edit.state().length > maxBytes) {
-      return new Failure(
-          ErrorCode.TOO_LARGE,
-          "The state has %d bytes; the store nodes' heaps allow %d"
-              .formatted(edit.state().length, maxBytes));
-    }
     try {
       handlers.replaceState(edit.state(), selectStateVersion(activation, edit.stateVersion()));
+    } catch (StateTooLargeException error) {
+      return new Failure(ErrorCode.TOO_LARGE, String.valueOf(error.getMessage()));
     } catch (IllegalArgumentException error) {
       return new Failure(ErrorCode.INVALID_REQUEST, String.valueOf(error.getMessage()), null, null);
     }

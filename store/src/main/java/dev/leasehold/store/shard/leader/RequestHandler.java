@@ -204,7 +204,8 @@ final class RequestHandler {
         state.getSentMessageCount(),
         state.getRejectedRecordCount(),
         state.getExpiredRegistrationCount(),
-        state.messages.getCount());
+        state.messages.getCount(),
+        log.getMaxEntryBytes());
   }
 
   private ShardResponse captureCut(ShardRequest.CaptureCut request) {
