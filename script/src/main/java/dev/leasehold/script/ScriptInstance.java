@@ -73,13 +73,15 @@ public interface ScriptInstance {
   @Nullable String findStateAmbiguity();
 
   /**
-   * Replaces the state, for import, {@code object edit} and destruction. The change is in the next
-   * delta.
+   * Replaces the state, for {@code object edit} and destruction. The change is in the next delta.
    *
    * @throws IllegalArgumentException if {@code json} is malformed or passes a limit; nothing has
    *     changed then
    */
   void setStateJson(byte[] json, int stateVersion);
+
+  /** As {@link #setStateJson}, but the delta may be longer than that of a turn. */
+  void importStateJson(byte[] json, int stateVersion);
 
   /** Loads the memory that the next step of each instance reads. See {@link Prefetch}. */
   static long prefetchInstances(ScriptInstance[] instances) {

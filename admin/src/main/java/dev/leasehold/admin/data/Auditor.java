@@ -7,7 +7,9 @@ import dev.leasehold.object.log.ObjectLog;
 import dev.leasehold.protocol.codec.DecodingException;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.ObjectHeader;
+import dev.leasehold.protocol.shard.ObjectImage;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +40,7 @@ public final class Auditor {
             WorldCut.ObjectCursor cursor = cut.openObjects(shardId);
             while (cursor.moveNext()) {
               ObjectHeader header = cursor.getCurrent().header();
-              ObjectLog log = ObjectLog.load(header.objectId(), cursor.getCurrent().log());
+              ObjectLog log = loadLog(cursor.getCurrent());
               visitor.accept(header, log);
               synchronized (audit) {
                 addObject(audit, header, log);
@@ -67,5 +69,11 @@ public final class Auditor {
           "has state that cannot be decoded: " + error.getMessage());
     }
     return null;
+  }
+
+  /** Ignores the log of a reserved ID, of which an import may have written only a part. */
+  static ObjectLog loadLog(ObjectImage image) {
+    boolean isReserved = (image.header().flags() & ObjectFlags.IMPORT_RESERVED) != 0;
+    return ObjectLog.load(image.header().objectId(), isReserved ? List.of() : image.log());
   }
 }

@@ -1,10 +1,7 @@
 package dev.leasehold.admin.data;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import org.jspecify.annotations.Nullable;
-import dev.leasehold.object.schedule.Schedule;
-import dev.leasehold.object.schedule.ObjectTimer;
-import dev.leasehold.protocol.release.RuntimeTypes;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.admin.client.AdminClient;
 import dev.leasehold.object.audit.AssetAudit;
@@ -14,8 +11,11 @@ import dev.leasehold.object.bulk.ObjectLine;
 import dev.leasehold.object.bulk.ObjectLineWriter;
 import dev.leasehold.object.inventory.AssetLedger;
 import dev.leasehold.object.log.ObjectLog;
+import dev.leasehold.object.schedule.ObjectTimer;
+import dev.leasehold.object.schedule.Schedule;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.codec.DecodingException;
+import dev.leasehold.protocol.release.RuntimeTypes;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.ObjectHeader;
 import dev.leasehold.protocol.shard.ObjectImage;
@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a consistent cut as JSON Lines. Objects without a holder come first, sorted by ID. Items
@@ -63,7 +64,8 @@ public final class Exporter {
    */
   private boolean defersAllObjects;
 
-  private Exporter(OutputStream output, Spool spool, boolean allowsOpenWork, Consumer<String> progressListener) {
+  private Exporter(
+      OutputStream output, Spool spool, boolean allowsOpenWork, Consumer<String> progressListener) {
     this.allowsOpenWork = allowsOpenWork;
     this.output = output;
     this.spool = spool;
@@ -120,8 +122,11 @@ public final class Exporter {
     addAbsentSegments(segments, null);
   }
 
-  private void addAbsentSegments(PendingSegments segments, byte @Nullable [] endKey) throws IOException {
-    for (ObjectImage image = segments.takeSegmentBefore(endKey); image != null; image = segments.takeSegmentBefore(endKey)) {
+  private void addAbsentSegments(PendingSegments segments, byte @Nullable [] endKey)
+      throws IOException {
+    for (ObjectImage image = segments.takeSegmentBefore(endKey);
+        image != null;
+        image = segments.takeSegmentBefore(endKey)) {
       addObject(image);
     }
   }
@@ -129,7 +134,7 @@ public final class Exporter {
   private void addObject(ObjectImage image) throws IOException {
     String objectId = image.header().objectId();
     boolean exists = (image.header().flags() & ObjectFlags.EXISTS) != 0;
-    ObjectLog log = ObjectLog.load(objectId, image.log());
+    ObjectLog log = Auditor.loadLog(image);
     AssetLedger ledger = log.getExchanges().getLedger();
     String ambiguity = Auditor.addObject(audit, image.header(), log);
     if (ambiguity != null) {
@@ -146,7 +151,8 @@ public final class Exporter {
       writeLine(image.header(), log, ledger);
     } else {
       deferredObjects.put(
-          objectId, new DeferredObject(spool.appendValue(IMAGE_CODEC.encode(image)), ledger, exists));
+          objectId,
+          new DeferredObject(spool.appendValue(IMAGE_CODEC.encode(image)), ledger, exists));
     }
   }
 
@@ -210,8 +216,8 @@ public final class Exporter {
   }
 
   /**
-   * Makes the connected sessions due, because the message that detaches a connection may be omitted.
-   * The arguments of a session's timer are its ID, followed by its connections.
+   * Makes the connected sessions due, because the message that detaches a connection may be
+   * omitted. The arguments of a session's timer are its ID, followed by its connections.
    */
   private static void detachConnections(Schedule schedule) throws IOException {
     for (ObjectTimer timer : schedule.listTimers()) {

@@ -3,8 +3,11 @@ package dev.leasehold.admin.data;
 import dev.leasehold.object.bulk.CheckedBatch;
 import dev.leasehold.object.bulk.ImportBatch;
 import dev.leasehold.object.bulk.ImportRelease;
+import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,21 +25,49 @@ final class LineConverter {
   }
 
   CheckedBatch checkLines(ImportBatch batch) throws IOException, InterruptedException {
-    return hasLongLine(batch)
+    return batch.lines().stream().anyMatch(LineConverter::isLongLine)
         ? CheckedBatch.checkLines(batch, getOrFetchRelease())
         : client.sendRequest(
             DataRoute.CHECK_LINES, new ImportBatch(batch.lines(), getOrFetchRelease()));
   }
 
   ShardResponse.Imported importLines(ImportBatch batch) throws IOException, InterruptedException {
-    return hasLongLine(batch)
-        ? client.sendRequest(DataRoute.IMPORT_OBJECTS, batch.buildObjects(getOrFetchRelease()))
-        : client.sendRequest(
-            DataRoute.IMPORT_LINES, new ImportBatch(batch.lines(), getOrFetchRelease()));
+    List<String> existingIds = new ArrayList<>();
+    List<ImportBatch.Line> shortLines = new ArrayList<>();
+    for (ImportBatch.Line line : batch.lines()) {
+      if (isLongLine(line)) {
+        existingIds.addAll(importInParts(line));
+      } else {
+        shortLines.add(line);
+      }
+    }
+    existingIds.addAll(
+        client
+            .sendRequest(DataRoute.IMPORT_LINES, new ImportBatch(shortLines, getOrFetchRelease()))
+            .existingObjectIds());
+    return new ShardResponse.Imported(existingIds);
   }
 
-  private static boolean hasLongLine(ImportBatch batch) {
-    return batch.lines().stream().anyMatch(line -> line.json().length > MAX_SENT_LINE_BYTES);
+  /** Returns the ID if it exists already. */
+  private List<String> importInParts(ImportBatch.Line line)
+      throws IOException, InterruptedException {
+    for (ShardRequest.ImportedObject part :
+        line.buildParts(getOrFetchRelease(), LineReader.BATCH_BYTES)) {
+      List<String> existingIds =
+          client
+              .sendRequest(DataRoute.IMPORT_OBJECTS, new ShardRequest.ImportObjects(List.of(part)))
+              .existingObjectIds();
+      if (!existingIds.isEmpty()) {
+        return existingIds;
+      }
+    }
+    return List.of();
+  }
+
+  private static boolean isLongLine(ImportBatch.Line line) {
+    return line.json().length
+            + line.inventory().stream().mapToLong(item -> item.id().length()).sum()
+        > MAX_SENT_LINE_BYTES;
   }
 
   /** A later deployment must not change the default {@code stateVersion} of the remaining lines. */

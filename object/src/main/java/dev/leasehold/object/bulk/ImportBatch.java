@@ -24,7 +24,13 @@ public record ImportBatch(List<Line> lines, @Nullable ImportRelease release) {
    *     inventory
    */
   public record Line(
-      byte[] json, List<HeldItem> inventory, boolean notifiesHolder, ObjectHistory history) {}
+      byte[] json, List<HeldItem> inventory, boolean notifiesHolder, ObjectHistory history) {
+    /** See {@link ObjectLine#buildParts}. */
+    public List<ShardRequest.ImportedObject> buildParts(ImportRelease release, int partBytes) {
+      ObjectLine object = ObjectLineParser.parseLine(json);
+      return object.buildParts(release.selectManifest(object), this, partBytes);
+    }
+  }
 
   /** Converts the lines, or throws an {@link IllegalArgumentException} that names the cause. */
   public ShardRequest.ImportObjects buildObjects(ImportRelease targetRelease) {

@@ -10,9 +10,11 @@ import dev.leasehold.protocol.release.TypeManifest;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.ObjectHeader;
 import dev.leasehold.protocol.shard.ShardRequest;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,13 +68,46 @@ public record ObjectLine(
       List<ImportBatch.HeldItem> inventory,
       boolean notifiesHolder,
       ObjectHistory history) {
+    return buildObject(ObjectLog.createEmpty(id), manifest, inventory, notifiesHolder, history);
+  }
+
+  /** As {@link #buildObject}, in parts of about {@code partBytes} that must be sent in order. */
+  public List<ShardRequest.ImportedObject> buildParts(
+      ReleaseManifest manifest, ImportBatch.Line line, int partBytes) {
+    ObjectLog log = ObjectLog.createEmpty(id);
+    int flags =
+        buildObject(log, manifest, line.inventory(), line.notifiesHolder(), line.history()).flags();
+    List<byte[]> logParts = log.encodeSnapshotParts(partBytes);
+    List<ShardRequest.ImportedObject> parts = new ArrayList<>();
+    String originDigest = computeOriginDigest();
+    CRC32C content = new CRC32C();
+    long previousChecksum = 0;
+    for (byte[] data : logParts) {
+      content.update(data);
+      long checksum = ((parts.size() + 1L) << Integer.SIZE) | content.getValue();
+      var part =
+          new ShardRequest.ImportPart(
+              previousChecksum, checksum, parts.size() == logParts.size() - 1);
+      parts.add(
+          new ShardRequest.ImportedObject(
+              id, flags, tickNumber, log.getWakeTimeMillis(), data, originDigest, part));
+      previousChecksum = checksum;
+    }
+    return parts;
+  }
+
+  private ShardRequest.ImportedObject buildObject(
+      ObjectLog log,
+      ReleaseManifest manifest,
+      List<ImportBatch.HeldItem> inventory,
+      boolean notifiesHolder,
+      ObjectHistory history) {
     TypeManifest type = manifest.findType(ObjectIds.getType(id));
     if (type == null && stateVersion == 0) {
       throw new IllegalArgumentException(describeMissingType(id));
     }
-    ObjectLog log = ObjectLog.createEmpty(id);
     log.getScript()
-        .setStateJson(
+        .importStateJson(
             state, type != null && stateVersion == 0 ? type.stateVersion() : stateVersion);
     AssetLedger custody = log.getExchanges().getLedger();
     balances.forEach(custody::adjustBalance);
@@ -105,8 +140,12 @@ public record ObjectLine(
         flags,
         tickNumber,
         log.getWakeTimeMillis(),
-        log.encodeChanges(history.version(), history.version() - history.unchangedVersionCount(), history.skippedVersions()),
-        computeOriginDigest());
+        log.encodeChanges(
+            history.version(),
+            history.version() - history.unchangedVersionCount(),
+            history.skippedVersions()),
+        computeOriginDigest(),
+        null);
   }
 
   /**

@@ -1,7 +1,5 @@
 package dev.leasehold.object.log;
 
-import java.util.ArrayList;
-import java.util.stream.Stream;
 import dev.leasehold.object.exchange.ExchangeAgent;
 import dev.leasehold.object.inventory.AssetLedger;
 import dev.leasehold.object.schedule.ObjectTimer;
@@ -17,7 +15,9 @@ import dev.leasehold.script.HeapGuard;
 import dev.leasehold.script.MergedDelta;
 import dev.leasehold.script.ScriptInstance;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -160,9 +160,9 @@ public final class ObjectLog {
             version = Math.max(version, skippedVersions.getLast().last());
           }
           case NEXT_VERSION_SECTION -> {
-contentVersion = ++version;
-skippedVersions.clear();
-}
+            contentVersion = ++version;
+            skippedVersions.clear();
+          }
           case SAME_CONTENT_SECTION -> version++;
           case CONTENT_VERSION_SECTION -> contentVersion = input.readLong();
           case SLEEP_SECTION -> {
@@ -266,7 +266,10 @@ skippedVersions.clear();
   public boolean isUnchangedSince(long objectVersion) {
     return hasContentChanges()
         ? objectVersion == getContentVersion()
-        : (objectVersion >= contentVersion && objectVersion <= version && skippedVersions.stream().noneMatch(skipped -> skipped.containsVersion(objectVersion)));
+        : (objectVersion >= contentVersion
+            && objectVersion <= version
+            && skippedVersions.stream()
+                .noneMatch(skipped -> skipped.containsVersion(objectVersion)));
   }
 
   /**
@@ -320,13 +323,32 @@ skippedVersions.clear();
   }
 
   /** As {@link #encodeChanges()}, for an object whose versions become the given ones. */
-  public byte[] encodeChanges(long newVersion, long newContentVersion, List<SkippedVersions> skipped) {
+  public byte[] encodeChanges(
+      long newVersion, long newContentVersion, List<SkippedVersions> skipped) {
     version = newVersion;
     contentVersion = newContentVersion;
     skippedVersions = skipped;
     ByteWriter output = new ByteWriter();
     writeAllVersions(output);
     return appendChanges(output);
+  }
+
+  /** Returns a complete log as groups of whole records, each of about {@code partBytes}. */
+  public List<byte[]> encodeSnapshotParts(int partBytes) {
+    requestSnapshot();
+    List<byte[]> parts = new ArrayList<>();
+    ByteWriter part = new ByteWriter();
+    ByteWriter scratch = new ByteWriter();
+    do {
+      ByteWriter record = new ByteWriter();
+      writeRecordData(record, scratch, /* continuesSnapshot= */ true);
+      part.writeRaw(record.getBuffer(), 0, record.size());
+      if (part.size() >= partBytes || snapshot == null) {
+        parts.add(part.toByteArray());
+        part.truncate(0);
+      }
+    } while (snapshot != null);
+    return parts;
   }
 
   private void writeAllVersions(ByteWriter output) {

@@ -6,17 +6,20 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.leasehold.object.log.ObjectLog;
+import dev.leasehold.object.log.SkippedVersions;
 import dev.leasehold.protocol.release.ReleaseManifest;
 import dev.leasehold.protocol.release.TypeManifest;
 import dev.leasehold.protocol.shard.ObjectFlags;
+import dev.leasehold.protocol.shard.ObjectHeader;
+import dev.leasehold.protocol.shard.ShardRequest;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class ObjectLineTest {
   @Test
@@ -82,9 +85,6 @@ final class ObjectLineTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An import refuses a state within its limit if it has over 96 MiB as UTF-8",
-      withExceptions = AssertionError.class)
   void acceptsStateOf33MebiNonAsciiCharacters() {
     String text = '"' + "田".repeat(1 << 20) + '"';
     byte[] state = ("{\"texts\":" + Collections.nCopies(33, text) + "}").getBytes(UTF_8);
@@ -95,6 +95,36 @@ final class ObjectLineTest {
                 line.buildObject(
                     new ReleaseManifest(List.of()), List.of(), false, ObjectHistory.NONE))
         .doesNotThrowAnyException();
+  }
+
+  @Test
+  void partsHaveTheWholeObject() throws IOException {
+    String text =
+        """
+        {"id":"orc/1","state":{"text":"%s"},"stateVersion":2,"holder":"room/1","moveCount":3,"balances":{"gold":9},\
+        "ticking":false,"timers":[{"name":"a","dueTimeMs":5,"method":"m","args":1}]}
+        """
+            .formatted("田".repeat(1 << 20));
+    var items =
+        IntStream.range(0, 20_000)
+            .mapToObj(index -> new ImportBatch.HeldItem("item/" + index, 1))
+            .toList();
+    var history = new ObjectHistory(9, List.of(), 5, false, List.of(new SkippedVersions(6, 7)));
+
+    var parts =
+        new ImportBatch.Line(text.getBytes(UTF_8), items, false, history)
+            .buildParts(new ImportRelease(new ReleaseManifest(List.of())), 1 << 16);
+
+    assertThat(parts).allMatch(part -> part.data().length < 2 << 20);
+    ObjectLog log =
+        ObjectLog.load("orc/1", parts.stream().map(ShardRequest.ImportedObject::data).toList());
+    var ledger = log.getExchanges().getLedger();
+    var header = new ObjectHeader("orc/1", 0, 0, 0, 0, parts.getLast().flags(), 0, 0, 0, null);
+    assertThat(ObjectLineWriter.formatLine(ObjectLine.describeObject(header, log, ledger, false)))
+        .isEqualTo(text.getBytes(UTF_8));
+    assertThat(ledger.listItems(null, 0, Integer.MAX_VALUE))
+        .isEqualTo(items.stream().map(ImportBatch.HeldItem::id).toList());
+    assertThat(ObjectHistory.of(log, List.of(), header.flags())).isEqualTo(history);
   }
 
   @Test

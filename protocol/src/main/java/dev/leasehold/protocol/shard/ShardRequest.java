@@ -75,6 +75,7 @@ public sealed interface ShardRequest {
    * A new object whose log is {@code data}. It starts at version 1 and release 0.
    *
    * @param originDigest unless null, is saved for {@link FindImportConflicts}
+   * @param part null if {@code data} is the whole log
    */
   record ImportedObject(
       String objectId,
@@ -82,12 +83,21 @@ public sealed interface ShardRequest {
       long tickNumber,
       long wakeTimeMillis,
       byte[] data,
-      @Added @Nullable String originDigest) {
+      @Added @Nullable String originDigest,
+      @Added @Nullable ImportPart part) {
     public ImportedObject(
         String objectId, int flags, long tickNumber, long wakeTimeMillis, byte[] data) {
-      this(objectId, flags, tickNumber, wakeTimeMillis, data, null);
+      this(objectId, flags, tickNumber, wakeTimeMillis, data, null, null);
     }
   }
+
+  /**
+   * The position of a part in the log of a reserved ID. The last part creates the object.
+   *
+   * @param previousChecksum of the parts before this one; 0 for the first
+   * @param checksum of the parts up to this one; positive
+   */
+  record ImportPart(long previousChecksum, long checksum, boolean isLast) {}
 
   /**
    * Answered with a {@link ShardResponse.Imported} of the objects that exist, but were not imported
@@ -197,7 +207,8 @@ public sealed interface ShardRequest {
    * @param exportDigest unless null, each dead letter and quarantine is stored once with this value
    */
   @Tag(24)
-  record ImportRuntimeRecords(List<RuntimeRecord> records, @Added @Nullable String exportDigest) implements ShardRequest {
+  record ImportRuntimeRecords(List<RuntimeRecord> records, @Added @Nullable String exportDigest)
+      implements ShardRequest {
     public ImportRuntimeRecords(List<RuntimeRecord> records) {
       this(records, null);
     }

@@ -1,6 +1,5 @@
 package dev.leasehold.script.engine;
 
-import dev.leasehold.script.StateTooLargeException;
 import static dev.leasehold.script.Prefetch.loadHeader;
 import static java.util.Objects.requireNonNull;
 
@@ -15,6 +14,7 @@ import dev.leasehold.script.LoadedRelease;
 import dev.leasehold.script.PlanResult;
 import dev.leasehold.script.ScriptHost;
 import dev.leasehold.script.ScriptInstance;
+import dev.leasehold.script.StateTooLargeException;
 import dev.leasehold.script.StepResult;
 import dev.leasehold.script.StoreConstraints;
 import dev.leasehold.script.SuspendedHandler;
@@ -694,10 +694,19 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
 
   @Override
   public void setStateJson(byte[] json, int version) {
+    replaceState(json, version, StateTree.MAX_BYTES);
+  }
+
+  @Override
+  public void importStateJson(byte[] json, int version) {
+    replaceState(json, version, Integer.MAX_VALUE);
+  }
+
+  private void replaceState(byte[] json, int version, int maxDeltaBytes) {
     Transaction transaction = new Transaction(getTree());
     getTree().setState(transaction, StateJsonReader.parse(json));
     try {
-      byte[] changes = transaction.prepare(UnaryOperator.identity());
+      byte[] changes = transaction.prepare(UnaryOperator.identity(), maxDeltaBytes);
       if (changes.length > getMaxTurnBytes()) {
         transaction.rollBack();
         throw new StateTooLargeException(changes.length, getMaxTurnBytes());

@@ -34,6 +34,7 @@ final class DeltaEncoder extends ValueEncoder {
   private final byte @Nullable [] loggedDelta;
   private @Nullable Long2ObjectMap<Node> rewrittenNodes;
   private int depth;
+  int maxBytes = StateTree.MAX_BYTES;
 
   DeltaEncoder(StateTree tree, Linker linker, UnaryOperator<Object> importer) {
     super(INITIAL_CAPACITY);
@@ -125,9 +126,9 @@ final class DeltaEncoder extends ValueEncoder {
       } else {
         writePrimitive(value);
       }
-      if (output.size() > StateTree.MAX_BYTES) {
+      if (output.size() > maxBytes) {
         throw new InvalidValueException(
-            "makes the changes of one turn larger than " + StateTree.MAX_BYTES + " bytes");
+            "makes the changes of one turn larger than " + maxBytes + " bytes");
       }
     } catch (InvalidValueException error) {
       throw error.prependEntry(key, index);

@@ -123,10 +123,16 @@ public final class Transaction {
    * @throws InvalidValueException if the state cannot be saved; the caller must roll back
    */
   public byte[] prepare(UnaryOperator<Object> importer) {
+    return prepare(importer, StateTree.MAX_BYTES);
+  }
+
+  /** As {@link #prepare(UnaryOperator)}, with another limit on the length of the result. */
+  public byte[] prepare(UnaryOperator<Object> importer, int maxDeltaBytes) {
     if (changes.isEmpty()) {
       return NO_CHANGES;
     }
     DeltaEncoder encoder = new DeltaEncoder(tree, linker, importer);
+    encoder.maxBytes = maxDeltaBytes;
     boolean needsLinking = false;
     for (int index = 0; index < changes.size(); index++) {
       Change change = changes.get(index);

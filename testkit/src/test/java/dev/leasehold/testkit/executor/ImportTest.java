@@ -1,13 +1,16 @@
 package dev.leasehold.testkit.executor;
 
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.object.bulk.ImportBatch;
+import dev.leasehold.object.bulk.ImportRelease;
+import dev.leasehold.object.bulk.ObjectHistory;
 import dev.leasehold.object.log.ObjectLog;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.object.DeadLetterContent;
+import dev.leasehold.protocol.release.ReleaseManifest;
 import dev.leasehold.protocol.shard.ImportPhase;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.Quarantine;
@@ -15,6 +18,8 @@ import dev.leasehold.protocol.shard.RuntimeRecord;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -176,10 +181,14 @@ class ImportTest extends ExecutorTestBase {
     var deletion = new ShardRequest.DeleteDeadLetter(LATE_ID, 1);
     List<Integer> letterCounts = new ArrayList<>();
     for (String exportDigest : List.of("first", "first", "second")) {
-      cluster.sendRequest(LATE_SHARD_ID, new ShardRequest.ImportRuntimeRecords(records, exportDigest));
+      cluster.sendRequest(
+          LATE_SHARD_ID, new ShardRequest.ImportRuntimeRecords(records, exportDigest));
       takeCut(letterCounts.size());
-      var page = (ShardResponse.RuntimeRecordPage) cluster.sendRequest(
-          LATE_SHARD_ID, new ShardRequest.ReadCutRuntimeRecords(letterCounts.size(), new byte[0]));
+      var page =
+          (ShardResponse.RuntimeRecordPage)
+              cluster.sendRequest(
+                  LATE_SHARD_ID,
+                  new ShardRequest.ReadCutRuntimeRecords(letterCounts.size(), new byte[0]));
       letterCounts.add(page.records().size());
       cluster.sendRequest(LATE_SHARD_ID, deletion);
     }
@@ -215,6 +224,54 @@ class ImportTest extends ExecutorTestBase {
 
     awaitResult(clientCall);
     assertThat(getEntries(LATE_ID)).containsExactly("call");
+  }
+
+  @Test
+  void partsOfALogSurviveRepetitionsAndRestarts() {
+    setReserved(true);
+    var query = submitCall(LATE_ID, "getEntries", "{}");
+    List<ShardRequest.ImportObjects> parts = createParts("first");
+    cluster.sendRequest(LATE_SHARD_ID, createParts("other").getFirst());
+    assertThat(cluster.sendRequest(LATE_SHARD_ID, parts.get(1)))
+        .isInstanceOf(ShardResponse.Failure.class);
+    for (ShardRequest.ImportObjects part : parts) {
+      assertThat(query).isNotDone();
+      cluster.sendRequest(LATE_SHARD_ID, part);
+      cluster.sendRequest(LATE_SHARD_ID, part);
+      takeCut(parts.indexOf(part));
+    }
+    assertThat(awaitResult(query)).hasToString("[\"first\"]");
+    restartStores();
+    restartWorkers(Duration.ofSeconds(3));
+    assertThat(getEntries(LATE_ID)).containsExactly("first");
+  }
+
+  @Test
+  void cancellationDeletesThePartsOfALog() {
+    setReserved(true);
+    List<ShardRequest.ImportObjects> parts = createParts("first");
+    cluster.sendRequest(LATE_SHARD_ID, parts.getFirst());
+    takeCut(1);
+    setReserved(false);
+
+    assertThat(cluster.sendRequest(LATE_SHARD_ID, parts.get(1)))
+        .isInstanceOf(ShardResponse.Failure.class);
+    call(LATE_ID, "append", "{'entry':'call'}");
+    restartWorkers(Duration.ofSeconds(3));
+    assertThat(getEntries(LATE_ID)).containsExactly("call");
+    assertThat(inspect(LATE_ID).path("tickNumber").asLong()).isLessThan(100);
+    assertThat(inspect(LATE_ID).path("logBytes").asLong()).isLessThan(10_000);
+  }
+
+  private static List<ShardRequest.ImportObjects> createParts(String entry) {
+    String json =
+        "{'id':'actor/late','stateVersion':1,'state':{'entries':['%s'],'ticks':[],'texts':%s}}"
+            .formatted(entry, Collections.nCopies(4, "'" + "x".repeat(1 << 16) + "'"));
+    return new ImportBatch.Line(
+            json.replace('\'', '"').getBytes(UTF_8), List.of(), false, ObjectHistory.NONE)
+        .buildParts(new ImportRelease(new ReleaseManifest(List.of())), 1).stream()
+            .map(part -> new ShardRequest.ImportObjects(List.of(part)))
+            .toList();
   }
 
   @Test
