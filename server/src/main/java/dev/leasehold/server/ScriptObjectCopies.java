@@ -1,7 +1,5 @@
 package dev.leasehold.server;
 
-import java.util.function.ToLongFunction;
-import dev.leasehold.script.StoreConstraints;
 import dev.leasehold.gateway.admin.ObjectCopies;
 import dev.leasehold.object.log.ObjectLog;
 import dev.leasehold.object.schedule.ObjectTimer;
@@ -16,12 +14,15 @@ import dev.leasehold.script.MigrationHost;
 import dev.leasehold.script.ScriptEngine;
 import dev.leasehold.script.ScriptInstance;
 import dev.leasehold.script.ScriptLimits;
+import dev.leasehold.script.StoreConstraints;
+import dev.leasehold.worker.executor.DeferredRequests;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -34,17 +35,21 @@ final class ScriptObjectCopies implements ObjectCopies {
       ObjectLog log = ObjectLog.load(image.header().objectId(), image.log());
       return new Summary(
           log.getScript().getStateVersion(),
-          log.getSchedule().listTimers().stream().map(ObjectTimer::method).toList());
+          log.getSchedule().listTimers().stream().map(ObjectTimer::method).toList(),
+          DeferredRequests.listRequests(image.header().objectId(), log));
     } catch (DecodingException _) {
       // No release can run this object, so it must not prevent a deployment.
-      return new Summary(0, List.of());
+      return new Summary(0, List.of(), List.of());
     }
   }
 
   /** Uses a thread of its own, because the watchdog may stop the thread that runs a script. */
   @Override
   public Optional<String> findMigrationFailure(
-      Release release, int targetVersion, ToLongFunction<String> getMaxTurnBytes, Stream<ObjectImage> images) {
+      Release release,
+      int targetVersion,
+      ToLongFunction<String> getMaxTurnBytes,
+      Stream<ObjectImage> images) {
     CompletableFuture<Optional<String>> outcome = new CompletableFuture<>();
     Consumer<String> onUnstoppableStep =
         objectId -> outcome.complete(Optional.of("the migration of " + objectId + " does not end"));
@@ -61,7 +66,9 @@ final class ScriptObjectCopies implements ObjectCopies {
                           image ->
                               migrateCopy(
                                   loaded.computeIfAbsent(release, engine::loadRelease),
-                                  targetVersion, getMaxTurnBytes.applyAsLong(image.header().objectId()), image)
+                                  targetVersion,
+                                  getMaxTurnBytes.applyAsLong(image.header().objectId()),
+                                  image)
                                   .stream())
                       .findFirst();
                 }

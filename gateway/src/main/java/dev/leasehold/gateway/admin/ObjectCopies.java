@@ -1,10 +1,11 @@
 package dev.leasehold.gateway.admin;
 
-import java.util.function.ToLongFunction;
 import dev.leasehold.protocol.release.Release;
 import dev.leasehold.protocol.shard.ObjectImage;
+import dev.leasehold.protocol.shard.ShardResponse.QueuedRequest;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -16,7 +17,8 @@ public interface ObjectCopies {
    * What a deployment must know of an object. One whose log cannot be decoded has version 0 and no
    * timer.
    */
-  record Summary(int stateVersion, List<String> timerMethods) {}
+  record Summary(
+      int stateVersion, List<String> timerMethods, List<QueuedRequest> deferredRequests) {}
 
   Summary summarizeObject(ObjectImage image);
 
@@ -28,5 +30,8 @@ public interface ObjectCopies {
    * @return a description of the first failure
    */
   Optional<String> findMigrationFailure(
-      Release release, int targetVersion, ToLongFunction<String> getMaxTurnBytes, Stream<ObjectImage> images);
+      Release release,
+      int targetVersion,
+      ToLongFunction<String> getMaxTurnBytes,
+      Stream<ObjectImage> images);
 }

@@ -14,9 +14,7 @@ final class QueuedRequests {
 
   /** Returns a request of one of {@code methods}, which have the form {@code type.method}. */
   static Optional<QueuedRequest> findRequest(ClusterAccess cluster, List<String> methods) {
-    if (methods.isEmpty()) {
-      return Optional.empty();
-    }
+
     // A message can move once, from an outbox to a shard that was searched earlier.
     int shardCount = cluster.getShardCount();
     return IntStream.range(0, 2 * shardCount - 1)

@@ -1,7 +1,5 @@
 package dev.leasehold.gateway.admin;
 
-import dev.leasehold.protocol.shard.ShardRequest;
-import dev.leasehold.protocol.shard.ShardResponse;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -13,8 +11,11 @@ import dev.leasehold.protocol.release.Release;
 import dev.leasehold.protocol.release.ReleaseManifest;
 import dev.leasehold.protocol.release.TypeManifest;
 import dev.leasehold.protocol.shard.GatewayMessage;
+import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.ObjectHeader;
 import dev.leasehold.protocol.shard.ObjectImage;
+import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.protocol.shard.ShardResponse;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -213,7 +214,18 @@ final class ReleaseCheck {
             .filter(method -> checksTypes || next.manifest().findType(method.typeName()) != null)
             .map(String::valueOf)
             .toList();
-    return QueuedRequests.findRequest(cluster, methods)
+    if (methods.isEmpty()) {
+      return Optional.empty();
+    }
+    // Deferred requests come first, because they move to the queues.
+    return objects
+        .readObjectsWithOpenWork()
+        .flatMap(this::streamDeferredRequests)
+        .filter(
+            request ->
+                methods.contains(ObjectIds.getType(request.target()) + "." + request.method()))
+        .findFirst()
+        .or(() -> QueuedRequests.findRequest(cluster, methods))
         .map(
             request ->
                 "method %s.%s would be removed, but a queued message from %s to %s names it"
@@ -222,6 +234,18 @@ final class ReleaseCheck {
                         request.method(),
                         request.sender(),
                         request.target()));
+  }
+
+  /** Includes the timers of an object that does not exist yet, which no listing of its type has. */
+  private Stream<ShardResponse.QueuedRequest> streamDeferredRequests(ObjectImage image) {
+    String objectId = image.header().objectId();
+    ObjectCopies.Summary summary = copies.summarizeObject(image);
+    boolean exists = (image.header().flags() & ObjectFlags.EXISTS) != 0;
+    return Stream.concat(
+        summary.deferredRequests().stream(),
+        summary.timerMethods().stream()
+            .filter(_ -> !exists)
+            .map(method -> new ShardResponse.QueuedRequest(objectId, objectId, method)));
   }
 
   private Optional<String> checkRemovals(TypeManifest current) {
@@ -310,7 +334,10 @@ final class ReleaseCheck {
     Stream<ObjectImage> images =
         checksAll ? objects.readObjects(typeName, filter) : objects.readSample(typeName, filter);
     return copies.findMigrationFailure(
-        release, targetVersion, this::getOrFetchMaxTurnBytes, selectByVersion(images, needsMigration).peek(_ -> checkedObjectCount.incrementAndGet()));
+        release,
+        targetVersion,
+        this::getOrFetchMaxTurnBytes,
+        selectByVersion(images, needsMigration).peek(_ -> checkedObjectCount.incrementAndGet()));
   }
 
   /**
@@ -400,6 +427,9 @@ final class ReleaseCheck {
   private long getOrFetchMaxTurnBytes(String objectId) {
     return maxTurnBytesByShard.computeIfAbsent(
         ObjectIds.getShardId(objectId, cluster.getShardCount()),
-        shardId -> cluster.queryShard(shardId, new ShardRequest.GetStatus(), ShardResponse.Status.class).maxTurnBytes());
+        shardId ->
+            cluster
+                .queryShard(shardId, new ShardRequest.GetStatus(), ShardResponse.Status.class)
+                .maxTurnBytes());
   }
 }

@@ -1,6 +1,7 @@
 package dev.leasehold.gateway.admin;
 
 import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.release.RuntimeTypes;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.ObjectHeader;
 import dev.leasehold.protocol.shard.ObjectImage;
@@ -53,8 +54,23 @@ final class StoredObjects {
         .takeWhile(image -> byteCount.getAndAdd(image.countLogBytes()) < MAX_SAMPLE_BYTES);
   }
 
+  /** Also reads the objects whose creation is undecided. */
+  Stream<ObjectImage> readObjectsWithOpenWork() {
+    return readAnyImages(
+        new ShardListings(cluster)
+                .listObjects(ShardRequest.ObjectFilter.OPEN_WORK, "", null, "", Integer.MAX_VALUE)
+                .stream()
+                .map(object -> object.header().objectId())
+                .filter(objectId -> !objectId.startsWith(RuntimeTypes.PREFIX)));
+  }
+
   /** Omits the objects that were destroyed after their IDs had been listed. */
   Stream<ObjectImage> readImages(Stream<String> objectIds) {
+    return readAnyImages(objectIds)
+        .filter(image -> (image.header().flags() & ObjectFlags.EXISTS) != 0);
+  }
+
+  private Stream<ObjectImage> readAnyImages(Stream<String> objectIds) {
     return objectIds
         .gather(Gatherers.windowFixed(IMAGE_PAGE_SIZE))
         .flatMap(
@@ -65,8 +81,7 @@ final class StoredObjects {
                             objectId -> ObjectIds.getShardId(objectId, cluster.getShardCount())))
                     .entrySet()
                     .stream())
-        .flatMap(shard -> readFromShard(shard.getKey(), new ArrayList<>(shard.getValue())))
-        .filter(image -> (image.header().flags() & ObjectFlags.EXISTS) != 0);
+        .flatMap(shard -> readFromShard(shard.getKey(), new ArrayList<>(shard.getValue())));
   }
 
   private Stream<ObjectImage> readFromShard(int shardId, List<String> remainingIds) {

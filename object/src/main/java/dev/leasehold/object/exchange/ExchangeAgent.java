@@ -12,6 +12,7 @@ import dev.leasehold.protocol.codec.ByteReader;
 import dev.leasehold.protocol.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,6 +93,21 @@ public final class ExchangeAgent {
       }
     }
     return otherTargets;
+  }
+
+  /** Visits the target and payload of each message that {@link #deferUntilCreated} has kept. */
+  public void forEachDeferredMessage(BiConsumer<String, byte[]> visitor) {
+    if (state != null) {
+      for (Exchange exchange : state.getExchanges()) {
+        exchange.deferredMessages.forEach(
+            payload -> visitor.accept(exchange.getCreatedId(), payload));
+      }
+    }
+  }
+
+  /** Lists the effects of this object's {@code init} while its creation is undecided. */
+  public List<byte[]> listInitEffects() {
+    return state == null ? List.of() : List.copyOf(state.getInitEffects());
   }
 
   /** Returns whether {@link #deferUntilCreated} would defer a message to {@code target}. */

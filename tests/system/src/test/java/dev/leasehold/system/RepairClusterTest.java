@@ -226,6 +226,27 @@ final class RepairClusterTest {
     runCommand("deploy", world, "--dry-run").requireSuccess();
   }
 
+  @Test
+  void deployRefusesToRemoveMethodOfMessageThatWaitsForACreation() throws Exception {
+    Path world = deployWithMethod("unusedMethod() {}");
+    deployWithMethod(
+        """
+        greet(ctx, holder) {
+          if (!holder) return;
+          ctx.create('account/guest', {}, { holder });
+          ctx.send('account/guest', 'greet', false);
+        }""");
+    client.call("account/host", "getCallId", Map.of(), null);
+    // The creation waits for its absent holder while an import checks its file.
+    try (ImportSession _ = new ImportSession(client)) {
+      client.call("account/host", "greet", "account/inn", null);
+      assertThat(runCommand("deploy", world, "--dry-run").requireFailure())
+          .contains("queued message from account/host to account/guest");
+    } finally {
+      client.waitUntilIdle(Duration.ofSeconds(60));
+    }
+  }
+
   private static Path deployWithMethod(String method) throws Exception {
     Path world = Files.createTempDirectory(directory, "world");
     Path scripts = Files.createDirectory(world.resolve("scripts"));
@@ -366,7 +387,8 @@ final class RepairClusterTest {
 
   @Test
   void cancelledImportKeepsItsFeedReserved() throws Exception {
-    String line = """
+    String line =
+        """
         {'id':'leasehold-feed/cancelled','state':{}}
         {'id':'leasehold-segment/leasehold-feed:cancelled:0','state':{}}
         {'id':'leasehold-segment/leasehold-feed:other:0','state':{}}
@@ -381,7 +403,8 @@ final class RepairClusterTest {
         .hasStackTraceContaining("interrupted");
 
     assertThat(runCommand("import", "--cancel").requireSuccess())
-        .contains("leasehold-feed/cancelled", "leasehold-feed:cancelled:0").doesNotContain("leasehold-feed:other:0");
+        .contains("leasehold-feed/cancelled", "leasehold-feed:cancelled:0")
+        .doesNotContain("leasehold-feed:other:0");
 
     importLine(line, () -> {});
   }
