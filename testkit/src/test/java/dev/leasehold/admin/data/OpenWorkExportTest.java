@@ -1,6 +1,5 @@
 package dev.leasehold.admin.data;
 
-import java.net.InetAddress;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,6 +18,7 @@ import dev.leasehold.testkit.simulation.SimulatedWorld;
 import dev.leasehold.worker.executor.ExecutorLimits;
 import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -148,7 +148,8 @@ class OpenWorkExportTest {
     }
     // Only this thread may run the simulation.
     BlockingQueue<Runnable> requests = new LinkedBlockingQueue<>();
-    HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
     server.setExecutor(requests::add);
     addRoute(server, DataRoute.TAKE_CUT, _ -> new DataRoute.Cut(cutId, SHARD_COUNT, 0, 0));
     addRoute(server, DataRoute.RELEASE_CUT, _ -> new ShardResponse.Done());

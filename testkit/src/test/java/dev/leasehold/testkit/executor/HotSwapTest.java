@@ -1,5 +1,6 @@
 package dev.leasehold.testkit.executor;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -16,6 +17,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HotSwapTest extends ExecutorTestBase {
   @Test
@@ -211,6 +214,27 @@ class HotSwapTest extends ExecutorTestBase {
     cluster.runFor(Duration.ofSeconds(1));
     call("actor/a", "startTicks", "{}");
     assertThat(inspect("actor/a").get("worker").asText()).isEqualTo("worker-2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void editEndsTheListingOfAFailedMigrationUnlessItFailsAgain(int stateVersion) {
+    call("actor/a", "append", "{'entry':'old'}");
+    cluster.waitFor(cluster.deployNextRelease());
+    cluster.waitFor(cluster.deployNextRelease());
+    var edit =
+        new ObjectRequest.Edit(
+            inspect("actor/a").path("version").asLong(),
+            "{\"entries\":[]}".getBytes(UTF_8),
+            stateVersion);
+
+    awaitResult(cluster.submitRequest("actor/a", GatewayMessage.CallMode.WRITE, edit));
+    inspect("actor/a");
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(cluster.listObjects(ShardRequest.ObjectFilter.QUARANTINED))
+        .hasSize(3 - stateVersion);
+    cluster.waitFor(cluster.deployNextRelease());
   }
 
   @Test

@@ -351,7 +351,10 @@ final class Activation extends SchedulerEntry {
         | (isTicking ? ObjectFlags.TICKING : 0)
         | (isUnusedFeed && exists() ? ObjectFlags.UNUSED_FEED : 0)
         | (getLog().hasOpenWork() ? ObjectFlags.OPEN_WORK : 0)
-        | (blockingFailure != null && quarantine == null ? ObjectFlags.MIGRATION_FAILED : 0)
+        // The next binding repeats the migration, and restates a failure.
+        | (blockingFailure != null && quarantine == null && !isBindingOutdated
+            ? ObjectFlags.MIGRATION_FAILED
+            : 0)
         | (recovery == null ? 0 : recovery.getRecordFlags());
   }
 
