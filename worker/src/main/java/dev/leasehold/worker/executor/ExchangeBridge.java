@@ -13,6 +13,7 @@ import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.protocol.release.RuntimeTypes;
 import dev.leasehold.script.PlanResult;
+import dev.leasehold.script.ScriptInstance;
 import dev.leasehold.script.StepResult;
 import java.util.Arrays;
 import java.util.List;
@@ -297,8 +298,18 @@ final class ExchangeBridge implements ExchangeHost {
   /** Begins {@code ctx.exchange} after the current step. */
   void startExchange(OperationId operation) {
     ExchangeAgent agent = turn.getActivation().getLog().getExchanges();
+    ScriptInstance script = turn.getActivation().getScript();
+    Runnable postponement = () -> agent.postponeExchange(this, operation);
     deferStep(
-        () -> agent.startExchange(this, operation), () -> agent.postponeExchange(this, operation));
+        () -> {
+          // A handler can run no plan until its deferred step has run.
+          if (script.findDeferredHandler() == 0) {
+            agent.startExchange(this, operation);
+          } else {
+            postponement.run();
+          }
+        },
+        postponement);
   }
 
   private void deferStep(Runnable step, Runnable postponement) {
