@@ -103,8 +103,8 @@ class QueuesTest extends ScriptedClusterTestBase {
   }
 
   @Test
-  void responseToCongestedCallerStopsNoOtherResponse() {
-    submitCall("box/1", "pay", "{}");
+  void responseOvertakesBacklogOfItsCallerAndStopsNoOtherResponse() {
+    CompletableFuture<ObjectReply> congested = submitCall("box/1", "pay", "{'timeoutMs':6000}");
     cluster.runFor(Duration.ofSeconds(1));
     JsonNode congestedRequest = claimEntries(SERVICE, "default").getFirst();
     getExecutorThread().setTurnCostNanos(Scheduler.MILLISECOND);
@@ -113,13 +113,14 @@ class QueuesTest extends ScriptedClusterTestBase {
     submitCall(
         SERVICE,
         "respond",
-        "{'group':'default','from':0,'id':%s,'object':'box/1'}"
+        "{'group':'default','from':0,'id':%s,'object':'box/1','result':5}"
             .formatted(congestedRequest.get("id")));
     CompletableFuture<ObjectReply> other = submitCall("box/2", "pay", "{}");
     cluster.runFor(Duration.ofSeconds(1));
 
     assertThat(sendResponse(claimEntries(SERVICE, "default").getFirst(), 1, "'result':7")).isTrue();
     assertThat(awaitOutcome(other)).isEqualTo("7");
+    assertThat(awaitOutcome(congested)).isEqualTo("5");
   }
 
   @Test

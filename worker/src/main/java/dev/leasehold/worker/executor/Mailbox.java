@@ -102,7 +102,7 @@ final class Mailbox {
    */
   boolean wouldRunNext(ObjectMessage message) {
     return !hasHeldInput()
-        && (message instanceof ObjectMessage.Request ? !hasRunnableInput() : !hasContinuation());
+        && (message.isContinuation() ? !hasContinuation() : !hasRunnableInput());
   }
 
   boolean hasHeldInput() {
@@ -190,9 +190,9 @@ final class Mailbox {
 
   private static boolean isContinuation(Input input) {
     return input instanceof Input.FromObject message
-        ? !(message.message() instanceof ObjectMessage.Request)
+        ? message.message().isContinuation()
         : (input instanceof Input.FromQuery query
-            && !(query.message() instanceof ObjectMessage.Request));
+            && query.message().isContinuation());
   }
 
   private void countInput(Input input, int difference) {

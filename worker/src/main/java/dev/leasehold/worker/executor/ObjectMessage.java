@@ -20,9 +20,14 @@ sealed interface ObjectMessage {
    */
   default void writePayload(ByteWriter output, @Nullable ChainRoot root) {
     if (root != null && (this instanceof Request || this instanceof ExchangeMessage)) {
-      root.writePrefix(output, this instanceof Request);
+      root.writePrefix(output, !isContinuation());
     }
     CODEC.write(output, this);
+  }
+
+  /** Returns whether this message overtakes calls and sends, as a service's response does too. */
+  default boolean isContinuation() {
+    return !(this instanceof Request request) || request.method().equals(QueueBridge.RESPOND);
   }
 
   /**

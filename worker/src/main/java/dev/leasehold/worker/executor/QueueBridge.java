@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class QueueBridge {
   /** Its arguments are the request ID, the kind of outcome, and the outcome's fields. */
-  private static final String RESPOND = "leasehold:respond";
+  static final String RESPOND = "leasehold:respond";
 
   private final RandomGenerator random;
   private final TurnClock clock;
