@@ -17,3 +17,13 @@ The generator shares the cores, and could offer no more. Only the first two sett
 **From the code.** Renewals have their own threads and connections on both sides, and the leader does not count the time in which it was stalled.
 An expiry therefore needs a second in which the worker's process or its network stands still, or 10 s without its data connection. The leader
 cannot tell the first from a pause, after which it must expire the lease. The cause of the earlier expiries is unknown, so nothing was changed.
+
+**In the simulator.** One loss mechanism fits a saturated network. Renewals are a thin stream, so TCP repeats a lost one only after a timeout, which doubles from 200 ms.
+Holding back only the renewal connection for 0.6 s, as two losses do, costs no lease. After 1.4 s, as for three, the lease has expired although the data connection is healthy.
+`RenewalTest.workerKeepsLeaseAfterThreeLossesOfARenewal` is expected to fail. No capture shows that this caused the earlier expiries, and none of these options was built:
+
+| Option | Drawback |
+|---|---|
+| Count the worker's data frames as signs of life | An executor stops sending when its lease lapses, so this adds only 0.4 s |
+| Renew on the data connection too | In a burst that connection gets no permit to send |
+| A longer timeout | Delays every failover of a paused or unreachable worker |

@@ -11,4 +11,7 @@ Freeing the log during the replay was rejected, because a replay that diverges b
 
 **Cost.** Other turns have less free heap during such a load. A load that needs between 85 and 100% can still be declined, although 0.3.0 attempted it.
 
-**Tests.** `LogLoadMemoryTest` and `MemoryLeakTest`.
+**Open.** With a limit of 96%, a load that needs 90% succeeded in an otherwise idle JVM, and the guard still ended repeated loads in time. That was not kept:
+each other executor's turn may allocate a 16th of a nearly full heap, so one correct turn could then end the worker. No limit helps a load above 100%.
+
+**Tests.** `LogLoadMemoryTest` and `MemoryLeakTest`. `guardAdmitsLoadThatNeedsNineTenthsOfTheHeap` is expected to fail.

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Loads logs in a JVM whose heap cannot hold all nodes that they define. */
 class LogLoadMemoryTest {
@@ -70,11 +71,31 @@ class LogLoadMemoryTest {
     MemoryBombTest.runInSmallHeap(LongLogLoader.class, 256, directory);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/load-limit-declines-large-object.md",
+      withExceptions = AssertionError.class)
+  void guardAdmitsLoadThatNeedsNineTenthsOfTheHeap(@TempDir Path directory) throws Exception {
+    MemoryBombTest.runInSmallHeap(NearlyFullHeapLoader.class, 256, directory);
+  }
+
+  static final class NearlyFullHeapLoader {
+    private NearlyFullHeapLoader() {}
+
+    public static void main(String[] arguments) {
+      LongLogLoader.loadLog(90);
+    }
+  }
+
   /** The largest state with the longest log that a sleeping handler retains needs that share. */
   static final class LongLogLoader {
     private LongLogLoader() {}
 
     public static void main(String[] arguments) {
+      loadLog(79);
+    }
+
+    static void loadLog(int heapPercent) {
       TestObject object = new TestObject(TestObject.compile(SOURCE), ReloadMode.NEVER);
       object.start("hold");
       for (int index = 0; index < 60; index++) {
@@ -86,7 +107,7 @@ class LogLoadMemoryTest {
           HeapUsage.getRetainedBytes()
               + object.sections.stream().mapToLong(section -> section.length).sum();
       byte[][] padding =
-          new byte[(int) ((HeapUsage.MAX_BYTES / 100 * 79 - usedBytes) >> 12)][1 << 12];
+          new byte[(int) ((HeapUsage.MAX_BYTES / 100 * heapPercent - usedBytes) >> 12)][1 << 12];
 
       try {
         object.instance = ScriptInstance.load("test/1", object.sections, GUARD);

@@ -87,12 +87,17 @@ final class SimulatedNetwork implements Network {
     directions.forEach(blockedDirections::remove);
     for (Endpoint endpoint : endpoints) {
       if (endpoint.isStalled) {
-        scheduler.schedule(
-            random.nextLong(maxRetransmissionNanos),
-            () -> {
-              endpoint.isStalled = false;
-              endpoint.receiveArrivals();
-            });
+        scheduler.schedule(random.nextLong(maxRetransmissionNanos), endpoint::endStall);
+      }
+    }
+  }
+
+  /** Holds back what {@code from} sends to {@code address}, as repeated losses of a packet do. */
+  void stallConnections(String from, String address, long durationNanos) {
+    for (Endpoint endpoint : endpoints) {
+      if (address.equals(endpoint.listeningAddress) && endpoint.peer.process.name.equals(from)) {
+        endpoint.isStalled = true;
+        scheduler.schedule(durationNanos, endpoint::endStall);
       }
     }
   }
@@ -133,6 +138,7 @@ final class SimulatedNetwork implements Network {
             Endpoint client = new Endpoint(thread, listener);
             Endpoint accepted =
                 new Endpoint(new SimulatedThread(server.process()), server.listenerFactory().get());
+            accepted.listeningAddress = address;
             client.peer = accepted;
             accepted.peer = client;
             endpoints.add(client);
@@ -151,6 +157,10 @@ final class SimulatedNetwork implements Network {
     private final Listener listener;
     private final ArrayDeque<Arrival> arrivals = new ArrayDeque<>();
     private Endpoint peer = this;
+
+    /** Empty at the end that connected. */
+    private String listeningAddress = "";
+
     private int missedHeartbeats;
     private long unreadBytes;
     private boolean isStalled;
@@ -201,6 +211,11 @@ final class SimulatedNetwork implements Network {
       long latencyNanos = drawLatencyNanos();
       arrivals.add(new Arrival(scheduler.getNanoTime() + latencyNanos, action));
       scheduler.schedule(latencyNanos, this::receiveArrivals);
+    }
+
+    private void endStall() {
+      isStalled = false;
+      receiveArrivals();
     }
 
     private void receiveArrivals() {

@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the renewal connection shows, and what it costs. */
 class RenewalTest extends ScriptedClusterTestBase {
@@ -97,6 +98,27 @@ class RenewalTest extends ScriptedClusterTestBase {
 
     assertThat(inspectObject()).contains("'epoch':2,");
     assertThat(cluster.getTimeMicros() - startMicros).isLessThan(500_000);
+  }
+
+  @Test
+  void workerKeepsLeaseAfterTwoLossesOfARenewal() {
+    assertLeaseOutlastsStalledRenewals(200 + 400);
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/leases-under-bursts.md", withExceptions = AssertionError.class)
+  void workerKeepsLeaseAfterThreeLossesOfARenewal() {
+    assertLeaseOutlastsStalledRenewals(200 + 400 + 800);
+  }
+
+  /** TCP doubles its timeout of 200 ms after each loss. The data connection stays healthy. */
+  private void assertLeaseOutlastsStalledRenewals(long stallMillis) {
+    startOtherWorkers();
+    for (String store : cluster.storeNames) {
+      cluster.network.stallConnections(WORKER, store, stallMillis * Scheduler.MILLISECOND);
+    }
+    cluster.runFor(Duration.ofSeconds(3));
+    assertThat(inspectObject()).contains("'epoch':1,");
   }
 
   /** Leaves box/1 on {@link #WORKER}, with a handler that keeps it active. */

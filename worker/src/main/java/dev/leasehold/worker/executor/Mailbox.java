@@ -101,8 +101,7 @@ final class Mailbox {
    * may.
    */
   boolean wouldRunNext(ObjectMessage message) {
-    return !hasHeldInput()
-        && (message.isContinuation() ? !hasContinuation() : !hasRunnableInput());
+    return !hasHeldInput() && (message.isContinuation() ? !hasContinuation() : !hasRunnableInput());
   }
 
   boolean hasHeldInput() {
@@ -191,8 +190,7 @@ final class Mailbox {
   private static boolean isContinuation(Input input) {
     return input instanceof Input.FromObject message
         ? message.message().isContinuation()
-        : (input instanceof Input.FromQuery query
-            && query.message().isContinuation());
+        : (input instanceof Input.FromQuery query && query.message().isContinuation());
   }
 
   private void countInput(Input input, int difference) {
