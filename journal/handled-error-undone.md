@@ -7,7 +7,7 @@ Found by a model testing scripts.
 **Cause.** Only the cleanup that the error had reached was asked whether it can recover, and a `finally` never can.
 
 **Fix.** A handler counts its open `catch` blocks that can recover, and keeps the promises of its rejection callbacks, `Promise.allSettled` and `Promise.any`. While one
-is open, `RecoveryCheck` continues the waiting cleanups with invented, truthy responses, and the changes are undone only if the handler then fails. Otherwise the turn runs again unchanged. The count is per handler, because a promise can be awaited anywhere. If a `catch` is set up only later and the handler returns a result, a dead
+is open, `RecoveryCheck` continues the waiting cleanups with invented, truthy responses, and the changes are undone unless the handler then recovers. If it does, the turn runs again unchanged. The count is per handler, because a promise can be awaited anywhere. If a `catch` is set up only later and the handler returns a result, a dead
 letter reports the undoing.
 
 **Cost.** Such a turn reloads its object even if the error is handled, as in 0.3.0. If the `catch` decides by the value of a response, the check can be wrong in either direction: the changes stay as in

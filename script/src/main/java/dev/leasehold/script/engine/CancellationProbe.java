@@ -12,8 +12,6 @@ import dev.leasehold.script.replay.StepInput.Cancel.Stage;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Finds which changes of a cancelled handler's {@code finally} depend on calls that take effect. A
@@ -49,18 +47,13 @@ final class CancellationProbe {
   static List<Integer> listOpenCalls(Cancel cancel, Continuation continuation) {
     int rejectedIndex =
         cancel.response() instanceof StepInput.Reject reject ? reject.operationIndex() : -1;
-    return streamOutstandingIndexes(continuation)
+    return continuation
+        .streamOutstandingIndexes()
         .filter(
             index ->
                 index != rejectedIndex
                     && requireNonNull(continuation.findOperation(index)).mayTakeEffect())
         .toList();
-  }
-
-  private static Stream<Integer> streamOutstandingIndexes(Continuation continuation) {
-    return IntStream.range(0, continuation.operations.size())
-        .filter(index -> continuation.findOperation(index) != null)
-        .boxed();
   }
 
   /** Returns {@code cancel} with its next stage. The caller must undo {@code step}. */
@@ -76,7 +69,7 @@ final class CancellationProbe {
     for (int index : openCalls) {
       if (continuation.findOperation(index) != null) {
         stage = Stage.ASSUMED;
-        assumeSuccess(step, index);
+        step.assumeSuccess(index);
       }
     }
     if (cancel.stage() == Stage.NEEDS_COMPLETION_PROBE) {
@@ -145,13 +138,8 @@ final class CancellationProbe {
             && continuation.cleanups.hasOpenFinally()
             && step.getAllocatedBytes() <= maxAllocatedBytes;
         count++) {
-      assumeSuccess(step, continuation.selectNextOperation(streamOutstandingIndexes(continuation)));
+      step.assumeSuccess(continuation.selectNextOperation(continuation.streamOutstandingIndexes()));
     }
-  }
-
-  private static void assumeSuccess(Step step, int operationIndex) {
-    step.assumeSuccess(operationIndex);
-    step.release.promises.runJobs();
   }
 
   private static Set<Integer> listTargets(FirstRun run) {

@@ -12,6 +12,7 @@ import dev.leasehold.script.replay.ChangeSummary.Conflict;
 import dev.leasehold.script.replay.ChangeSummary.Message;
 import dev.leasehold.script.replay.ChangeSummary.Origin;
 import dev.leasehold.script.replay.ChangeSummary.Target;
+import dev.leasehold.script.replay.RunHistory;
 import dev.leasehold.script.replay.StepInput;
 import dev.leasehold.script.state.Numbers;
 import java.util.ArrayDeque;
@@ -456,9 +457,13 @@ final class CompensationFilter {
       // After unwinding, CleanupFilter checks the local variables.
       compensations.mayHaveLostFlag |=
           !rerun.skippedTries().isEmpty() || first.ordinaryWriteCount() > 0;
-      if (rerun.failure().code() != ErrorCode.REFUSED && !rerun.isForDiscardedError()) {
-        compensations.undoneError = rerun.failure().message();
-      }
+    }
+    if (step.input instanceof StepInput.Rerun rerun
+        && (rerun.history().verdict() == RunHistory.Verdict.UNHANDLED
+            || (step.continuation.hasSuccessfulCall
+                && rerun.failure().code() != ErrorCode.REFUSED
+                && !rerun.isForDiscardedError()))) {
+      compensations.undoneError = rerun.failure().message();
     }
     if (first.isTruncated() && tracker.hasRunCleanup()) {
       step.getReport()

@@ -181,7 +181,9 @@ final class ContextObject {
 
   static Object addOperation(Step step, @Nullable Object plan) {
     Object promise = step.release.promises.createPromise();
-    step.continuation.operations.add(new Continuation.Operation(promise, plan));
+    var operation = new Continuation.Operation(promise, plan);
+    operation.isInCleanup = step.release.realm.cleanups.getRunningCleanup() != null;
+    step.continuation.operations.add(operation);
     step.continuation.outstandingCount++;
     return promise;
   }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.StringJoiner;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +68,9 @@ final class Continuation {
    */
   @Nullable String assumedHandledError;
 
+  /** Whether the handler has awaited outside cleanups since {@link #assumedHandledError}. */
+  boolean hasRecovered;
+
   final SavedAmounts savedAmounts = new SavedAmounts();
 
   /** A call, creation, destruction or exchange that the handler began. */
@@ -83,6 +87,9 @@ final class Continuation {
     @Nullable Object thrownValue;
 
     boolean isSleep;
+
+    /** Whether a {@code catch} or {@code finally} began it. */
+    boolean isInCleanup;
 
     /** Whether it is an exchange whose commit is saved. */
     boolean isCommitted;
@@ -153,6 +160,12 @@ final class Continuation {
       }
     }
     return roots;
+  }
+
+  Stream<Integer> streamOutstandingIndexes() {
+    return IntStream.range(0, operations.size())
+        .filter(index -> operations.get(index) != null)
+        .boxed();
   }
 
   /**

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.leasehold.protocol.object.ObjectReply.Failure;
+import dev.leasehold.script.graal.Cleanup;
 import dev.leasehold.script.graal.CleanupTracker;
 import dev.leasehold.script.graal.Promises;
 import dev.leasehold.script.graal.StepTrace;
@@ -11,12 +12,15 @@ import dev.leasehold.script.graal.TryTracker;
 import dev.leasehold.script.graal.Values;
 import dev.leasehold.script.replay.FirstRun;
 import dev.leasehold.script.replay.RunHistory;
+import dev.leasehold.script.replay.RunHistory.Verdict;
 import dev.leasehold.script.replay.StepInput;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -79,69 +83,50 @@ final class FailedSteps {
    * led to the error are undone, unless the handler recovers and it is not a refusal.
    */
   static void undoChangesBeforeSuspendedError(Step step) {
-    boolean mayRecover = step.continuation.cleanups.mayRecover();
-    if (undoSuspendedError(step, !mayRecover)
-        || !mayRecover
-        || (step.input instanceof StepInput.Rerun earlier && earlier.history().handlesErrors())) {
-      return;
-    }
-    // Only continuing the cleanups shows whether the handler recovers, and that needs a rerun too.
-    RecoveryCheck check = new RecoveryCheck(step);
-    step.recoveryCheck = check;
-    if (undoSuspendedError(step, true) && !check.hasFailed()) {
-      StepInput.Rerun undoing = requireNonNull(step.rerun);
-      step.rerun =
-          repeatStep(
-              step,
-              undoing.failure(),
-              undoing
-                  .history()
-                  .withHandledErrors(StepInput.findSummary(step.input), !check.hasRecovered()));
-    }
-    step.recoveryCheck = null;
-  }
-
-  /**
-   * Follows a {@link RecoveryCheck} that has aborted {@code step}, as by exceeding a limit. The
-   * real responses may not do that, so the errors count as handled.
-   */
-  static void abandonRecoveryCheck(Step step) {
-    RunHistory history =
-        step.getSamples()
-            .createHistory(null)
-            .withHandledErrors(StepInput.findSummary(step.input), true);
-    step.rerun = repeatStep(step, requireNonNull(step.failure), history);
-  }
-
-  /** Returns whether it has undone {@code step}. */
-  private static boolean undoSuspendedError(Step step, boolean includesOrdinaryErrors) {
+    Verdict verdict = StepInput.getVerdict(step.input);
+    boolean mayRecover = step.continuation.cleanups.mayRecover() && verdict != Verdict.UNHANDLED;
+    CleanupTracker cleanups = step.release.realm.cleanups;
+    Failures failures = step.release.failures;
+    // The ordinary errors whose own cleanup cannot recover, but another one may.
+    Map<Cleanup, Object> openErrors = new LinkedHashMap<>();
+    BiPredicate<Object, Cleanup> selectError =
+        (error, cleanup) -> {
+          if (!cleanup.canRecover()) {
+            openErrors.put(cleanup, error);
+          }
+          return (!mayRecover && !cleanup.canRecover()) || failures.isRefusal(error);
+        };
     for (CleanupTracker.SuspendedError error :
-        step.release.realm.cleanups.listSuspendedErrors(step.release.promises::listSiblingErrors)) {
-      if (selectError(step, error.value(), includesOrdinaryErrors && !error.canRecover())) {
+        cleanups.listSuspendedErrors(step.release.promises::listSiblingErrors)) {
+      if (selectError.test(error.value(), error.cleanup())) {
         unwindBranch(step, error.value(), error.segmentIds(), error.cleanupDepth());
-        return true;
+        return;
       }
     }
     List<TryTracker.FailedTry> failedTries =
-        step.release.realm.cleanups.tries.listSuspendedTries().stream()
-            .filter(
-                failed ->
-                    selectError(
-                        step, failed.error(), includesOrdinaryErrors && !failed.canRecover()))
+        cleanups.tries.listSuspendedTries().stream()
+            .filter(failed -> selectError.test(failed.error(), failed.cleanup()))
             .toList();
     if (!failedTries.isEmpty()) {
       step.rerun = skipTries(step, failedTries);
       step.undo();
+    } else if (!openErrors.isEmpty() && verdict == Verdict.UNCHECKED) {
+      Object error = openErrors.values().iterator().next();
+      step.recoveryCheck =
+          new RecoveryCheck(
+              step, failures.toFailure(step, error, error), List.copyOf(openErrors.keySet()));
+      endRecoveryCheck(
+          step, step.recoveryCheck.findRecovery() ? Verdict.HANDLED : Verdict.UNHANDLED);
+      step.undo();
     }
-    return !failedTries.isEmpty();
   }
 
-  /** Returns whether the changes before {@code error} must be undone. */
-  private static boolean selectError(Step step, Object error, boolean includesOrdinaryError) {
-    if (step.recoveryCheck != null) {
-      step.recoveryCheck.addError(error);
-    }
-    return includesOrdinaryError || step.release.failures.isRefusal(error);
+  /** Repeats {@code step} with the {@code verdict} of its {@link RecoveryCheck}. */
+  static void endRecoveryCheck(Step step, Verdict verdict) {
+    RunHistory history = step.getSamples().createHistory(StepInput.findSummary(step.input));
+    step.rerun =
+        repeatStep(step, requireNonNull(step.recoveryCheck).failure, history.withVerdict(verdict));
+    step.recoveryCheck = null;
   }
 
   /** Returns a rerun that undoes no more than the input of {@code step} does. */
@@ -313,18 +298,9 @@ final class FailedSteps {
             && step.getAllocatedBytes() <= maxAllocatedBytes;
         count++) {
       int nextIndex = continuation.operations.size();
-      if (step.recoveryCheck == null) {
-        step.skipOperation(indexes.remove());
-      } else {
-        int index = continuation.selectNextOperation(indexes.stream());
-        indexes.removeFirstOccurrence(index);
-        step.recoveryCheck.completeOperation(index, tracker);
-      }
+      step.skipOperation(indexes.remove());
       step.release.promises.runJobs();
       IntStream.range(nextIndex, continuation.operations.size()).forEach(indexes::add);
-    }
-    if (step.recoveryCheck != null) {
-      step.recoveryCheck.recordOutcome();
     }
   }
 }

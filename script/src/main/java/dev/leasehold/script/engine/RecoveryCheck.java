@@ -1,72 +1,96 @@
 package dev.leasehold.script.engine;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.leasehold.protocol.object.ObjectReply.Failure;
+import dev.leasehold.script.graal.Cleanup;
 import dev.leasehold.script.graal.Promises;
-import java.util.Collections;
-import java.util.IdentityHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 
 /**
- * Finds whether a handler fails with an error that waits in a cleanup while a {@code catch} is
- * open. The step, which is then undone, continues as if the cleanups' operations had succeeded. See
- * journal/handled-error-undone.md.
+ * Searches for a run in which a handler survives the errors that wait in its cleanups. The step,
+ * which is then undone, continues with invented responses. Anything but a recovery counts as a
+ * failure. See journal/recovery-check-verdicts.md.
  */
 final class RecoveryCheck {
+  /** That of the first waiting error. */
+  final Failure failure;
+
   private final Step step;
-  private final Set<Object> errors = Collections.newSetFromMap(new IdentityHashMap<>(2));
-  private boolean hasFailed;
-  private boolean hasRecovered;
+  private final Set<?> earlierRejections;
+  private final List<Cleanup> waitingCleanups;
+  private final long maxAllocatedBytes;
+  private int completedCount;
 
-  RecoveryCheck(Step step) {
+  RecoveryCheck(Step step, Failure failure, List<Cleanup> waitingCleanups) {
+    this.waitingCleanups = waitingCleanups;
     this.step = step;
+    this.failure = failure;
+    earlierRejections = Set.copyOf(step.release.promises.getUnhandledRejections());
+    maxAllocatedBytes = step.getAllocatedBytes() + FailedSteps.MAX_CONTINUATION_BYTES;
   }
 
-  void addError(Object error) {
-    errors.add(error);
-  }
-
-  /** Leaves the operation outstanding if code outside cleanups began it, which has recovered. */
-  void completeOperation(int operationIndex, ChangeTracker tracker) {
-    for (ChangeTracker.Effect effect : tracker.effects.reversed()) {
-      if (effect.operationIndex() == operationIndex) {
-        if (effect.origin().isCleanup()) {
-          step.assumeSuccess(operationIndex);
-        } else {
-          hasRecovered = true;
+  /** Returns whether the handler has recovered. The caller must undo the step. */
+  boolean findRecovery() {
+    ChangeTracker tracker = requireNonNull(step.hostAccess.tracker);
+    Continuation continuation = step.continuation;
+    List<Integer> cleanupIndexes = new ArrayList<>(step.markCleanupOperations(tracker));
+    step.beginContinuation();
+    step.hostAccess.suppressOutput();
+    boolean hasLeftCleanups = false;
+    while (!cleanupIndexes.isEmpty() && canContinue()) {
+      int firstEffectIndex = tracker.effects.size();
+      Integer index = continuation.selectNextOperation(cleanupIndexes.stream());
+      cleanupIndexes.remove(/* element */ index);
+      completeOperation(index);
+      for (var effect : tracker.effects.subList(firstEffectIndex, tracker.effects.size())) {
+        if (!step.hostAccess.describeEffect(effect.index()).beginsOperation()) {
+          continue;
         }
-        return;
+        if (effect.origin().isCleanup()) {
+          cleanupIndexes.add(effect.operationIndex());
+        } else {
+          hasLeftCleanups = true;
+        }
       }
     }
+    if (hasLeftCleanups && cleanupIndexes.isEmpty() && !hasOpenError()) {
+      return true;
+    }
+    // A cleanup, or the code that receives the error, waits for another branch.
+    while ((isWaiting() || hasOpenError()) && continuation.outstandingCount > 0 && canContinue()) {
+      completeOperation(continuation.selectNextOperation(continuation.streamOutstandingIndexes()));
+    }
+    return !isWaiting() && !hasOpenError();
   }
 
-  /** Follows the last {@link #completeOperation} and its jobs. */
-  void recordOutcome() {
+  private void completeOperation(int operationIndex) {
+    completedCount++;
+    step.assumeSuccess(operationIndex);
+  }
+
+  private boolean canContinue() {
+    return completedCount < CleanupFilter.MAX_SKIPPED_OPERATIONS
+        && step.getAllocatedBytes() <= maxAllocatedBytes
+        && !hasFailed();
+  }
+
+  private boolean isWaiting() {
     Object returned = step.continuation.returnedValue;
-    List<?> promises =
-        returned != null
-            ? List.of(returned)
-            : List.copyOf(step.release.promises.getUnhandledRejections());
-    hasRecovered |=
-        promises.stream()
-            .noneMatch(promise -> Promises.isPending(promise) || Promises.isRejected(promise));
-    // An invented response can cause a TypeError or RangeError that the real one would not.
-    hasFailed =
-        promises.stream()
-            .filter(Promises::isRejected)
-            .map(Promises::takeOutcome)
-            .anyMatch(reason -> errors.contains(reason) || !isInvalidValueError(reason));
+    return returned != null && Promises.isPending(returned);
   }
 
-  private boolean isInvalidValueError(Object reason) {
-    String text = step.release.failures.formatValue(reason);
-    return text.startsWith("TypeError") || text.startsWith("RangeError");
+  private boolean hasFailed() {
+    Object returned = step.continuation.returnedValue;
+    return returned != null && Promises.isRejected(returned);
   }
 
-  boolean hasRecovered() {
-    return hasRecovered;
-  }
-
-  boolean hasFailed() {
-    return hasFailed;
+  /** Returns whether an error has failed the handler, is unhandled, or waits in a cleanup. */
+  private boolean hasOpenError() {
+    return hasFailed()
+        || !earlierRejections.containsAll(step.release.promises.getUnhandledRejections())
+        || waitingCleanups.stream().anyMatch(Cleanup::isSuspended);
   }
 }

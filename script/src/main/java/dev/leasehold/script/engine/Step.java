@@ -77,6 +77,9 @@ final class Step implements StepTrace.Observer {
   /** Whether the step continues the cleanups of an earlier failed step. */
   final boolean continuesCleanup;
 
+  /** Whether any cleanup began the operation whose outcome is the step's input. */
+  private final boolean resumesCleanup;
+
   /** See {@link CleanupTracker#getSequence}. */
   final long startSequence;
 
@@ -155,6 +158,7 @@ final class Step implements StepTrace.Observer {
         continuation.returnedValue == null
             && !(StepInput.getOriginal(input) instanceof StepInput.Start);
     Continuation.Operation operation = findResumingOperation();
+    resumesCleanup = operation != null && operation.isInCleanup;
     continuesCleanup =
         continuation.compensations != null
             && (input instanceof StepInput.Cancel
@@ -195,7 +199,7 @@ final class Step implements StepTrace.Observer {
         abort("Undoing the failed code of one turn took more than " + MAX_RERUN_COUNT + " reruns");
       }
     } catch (Execution.StoppedError error) {
-      limitExceeded = !isProbe() && !isInRecoveryCheck();
+      limitExceeded = !isProbe() && recoveryCheck == null;
       abort(error.getMessage());
     } catch (AbandonedStepError error) {
       undone = true;
@@ -230,20 +234,27 @@ final class Step implements StepTrace.Observer {
       continuation.views.endStep();
       release.leave();
     }
-    if (isInRecoveryCheck()) {
-      FailedSteps.abandonRecoveryCheck(this);
+    if (recoveryCheck != null) {
+      // The check has aborted the step, as by exceeding a limit.
+      FailedSteps.endRecoveryCheck(this, RunHistory.Verdict.UNHANDLED);
     }
     if (undone && !hostAccess.isReplay() && !isFirstStep() && !needsReplacement()) {
       reportUndoneCleanups();
     }
     if (continuation.assumedHandledError != null
         && failure != null
+        && (!continuation.hasRecovered || isSameError(failure.message(), continuation.assumedHandledError))
         && !hadReplied
         && !isExchangeCallback()
         && !hostAccess.isReplay()
         && !needsReplacement()) {
       reportAssumedRecovery(continuation.assumedHandledError);
     }
+  }
+
+  /** Ignores the stack traces, which grow when an error is thrown again. */
+  private static boolean isSameError(String firstMessage, String secondMessage) {
+    return firstMessage.lines().findFirst().equals(secondMessage.lines().findFirst());
   }
 
   /** Reports the saved changes before an error from which the handler may not have recovered. */
@@ -260,10 +271,6 @@ final class Step implements StepTrace.Observer {
   /** Returns whether the step is a {@link CancellationProbe}. */
   boolean isProbe() {
     return input instanceof StepInput.Cancel cancel && cancel.needsProbe();
-  }
-
-  private boolean isInRecoveryCheck() {
-    return recoveryCheck != null && continuationSequence != 0;
   }
 
   private boolean isFirstStep() {
@@ -521,10 +528,14 @@ final class Step implements StepTrace.Observer {
     release.promises.fulfill(continuation.completeOperation(index).promise, Values.UNDEFINED);
   }
 
-  /** Resolves an operation to an invented, truthy result. The step must be undone. */
+  /**
+   * Resolves an operation to an invented, truthy result, and runs the jobs. The step must be
+   * undone.
+   */
   void assumeSuccess(int index) {
     release.promises.fulfill(
         continuation.completeOperation(index).promise, release.failures.createAssumedResult());
+    release.promises.runJobs();
   }
 
   List<Continuation.Operation> listNewOperations() {
@@ -579,8 +590,8 @@ final class Step implements StepTrace.Observer {
 
   void commit() {
     transaction.commit();
-    if (input instanceof StepInput.Rerun saved && saved.history().isRecoveryAssumed() && !undone) {
-      continuation.assumedHandledError = saved.failure().message();
+    if (!undone) {
+      trackAssumedRecovery();
     }
     if (input instanceof StepInput.Rerun saved && saved.isFormat3()) {
       continuation.format3RerunSequence = release.realm.cleanups.getSequence();
@@ -590,6 +601,23 @@ final class Step implements StepTrace.Observer {
     }
     if (hostAccess.compensationFilter != null && !undone) {
       continuation.compensations = hostAccess.compensationFilter.compensations;
+    }
+  }
+
+  /**
+   * The real responses have led to a recovery once the cleanups have ended and the handler waits.
+   */
+  private void trackAssumedRecovery() {
+    if (input instanceof StepInput.Rerun saved
+        && saved.history().verdict() == RunHistory.Verdict.HANDLED) {
+      continuation.assumedHandledError = saved.failure().message();
+      continuation.hasRecovered = false;
+    } else if (continuation.assumedHandledError != null
+        && resumesCleanup
+        && !listNewOperations().isEmpty()
+        && continuation.operations.stream()
+            .noneMatch(operation -> operation != null && operation.isInCleanup)) {
+      continuation.hasRecovered = true;
     }
   }
 

@@ -125,11 +125,16 @@ final class StepSamples {
    */
   RunHistory createProbeHistory() {
     return new RunHistory(
-        1, samples, Map.of(ROOT_SEGMENT_ID, Math.max(0, finallyPosition)), null, false, false);
+        1,
+        samples,
+        Map.of(ROOT_SEGMENT_ID, Math.max(0, finallyPosition)),
+        null,
+        RunHistory.Verdict.UNCHECKED);
   }
 
   /** Includes this run, which must have ended. */
   RunHistory createHistory(@Nullable ChangeSummary summary) {
-    return new RunHistory(earlierRunCount + 1, samples, randomPositions, summary, false, false);
+    return new RunHistory(
+        earlierRunCount + 1, samples, randomPositions, summary, StepInput.getVerdict(step.input));
   }
 }

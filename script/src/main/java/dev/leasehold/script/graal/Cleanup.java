@@ -123,7 +123,7 @@ public final class Cleanup {
     this.setupStep = setupStep;
   }
 
-  boolean isSuspended() {
+  public boolean isSuspended() {
     return result == null || Promises.isPending(result);
   }
 
@@ -178,7 +178,7 @@ public final class Cleanup {
         : Promises.findRejectionReason(result);
   }
 
-  boolean canRecover() {
+  public boolean canRecover() {
     return !isFinally() && !alwaysThrows;
   }
 

@@ -53,7 +53,7 @@ public final class CleanupTracker {
    * @param cleanupDepth see {@link Unwinding#endDepth}
    */
   public record SuspendedError(
-      Object value, boolean canRecover, List<Long> segmentIds, int cleanupDepth) {}
+      Object value, Cleanup cleanup, List<Long> segmentIds, int cleanupDepth) {}
 
   private record ErrorEntry(
       Cleanup cleanup, Object error, StepTrace.Segment segment, int cleanupDepth) {}
@@ -266,7 +266,7 @@ public final class CleanupTracker {
             entry ->
                 new SuspendedError(
                     entry.error,
-                    entry.cleanup.canRecover(),
+                    entry.cleanup,
                     requireNonNull(trace)
                         .listChangesBefore(entry.segment, siblingErrors.apply(entry.error)),
                     entry.cleanupDepth))

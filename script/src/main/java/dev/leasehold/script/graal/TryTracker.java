@@ -25,11 +25,7 @@ public final class TryTracker {
       @Nullable Object caughtValue,
       boolean containsOthers,
       Cleanup cleanup,
-      long randomPosition) {
-    public boolean canRecover() {
-      return cleanup.canRecover();
-    }
-  }
+      long randomPosition) {}
 
   /**
    * What a block does instead of running.

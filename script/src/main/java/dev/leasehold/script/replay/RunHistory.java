@@ -11,23 +11,27 @@ import org.jspecify.annotations.Nullable;
  * @param randomPositions by segment ID, the position of that segment's first random value
  * @param summary of the first run that led to an undoing; null if no {@code CompensationFilter}
  *     applies, as in format 3
- * @param handlesErrors whether a run has shown that the handler continues after the errors whose
- *     cleanups still await
- * @param isRecoveryAssumed whether that run has shown neither a recovery nor a failure
+ * @param verdict on the errors whose cleanups still await at the end of the step
  */
 public record RunHistory(
     int runCount,
     List<Sample> samples,
     Map<Long, Long> randomPositions,
     @Nullable ChangeSummary summary,
-    boolean handlesErrors,
-    boolean isRecoveryAssumed) {
+    Verdict verdict) {
   /** Also stands for the history that format 3 did not log. */
-  public static final RunHistory EMPTY = new RunHistory(0, List.of(), Map.of(), null, false, false);
+  public static final RunHistory EMPTY =
+      new RunHistory(0, List.of(), Map.of(), null, Verdict.UNCHECKED);
 
-  /** Returns the history of a rerun that undoes only what {@code earlierSummary} describes. */
-  public RunHistory withHandledErrors(@Nullable ChangeSummary earlierSummary, boolean isAssumed) {
-    return new RunHistory(runCount, samples, randomPositions, earlierSummary, true, isAssumed);
+  /** The result of a {@code RecoveryCheck}. */
+  public enum Verdict {
+    UNCHECKED,
+    HANDLED,
+    UNHANDLED
+  }
+
+  public RunHistory withVerdict(Verdict newVerdict) {
+    return new RunHistory(runCount, samples, randomPositions, summary, newVerdict);
   }
 
   /** A source of values that can differ between two runs with the same input and state. */

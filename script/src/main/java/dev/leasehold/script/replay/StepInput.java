@@ -23,6 +23,10 @@ public sealed interface StepInput {
     return input instanceof Cancel cancel ? cancel.summary() : null;
   }
 
+  static RunHistory.Verdict getVerdict(StepInput input) {
+    return input instanceof Rerun rerun ? rerun.history().verdict() : RunHistory.Verdict.UNCHECKED;
+  }
+
   /** Returns the {@link Resolve} or {@link Reject} that {@code input} delivers, or null. */
   static @Nullable StepInput findResponse(StepInput input) {
     StepInput original = getOriginal(input);

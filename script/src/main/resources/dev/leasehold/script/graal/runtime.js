@@ -218,24 +218,24 @@ export function decodeThrownValue(text, functions) {
 }
 
 /**
- * Stands for the unknown result of a successful call. It is truthy, and so are its properties up to `depth`,
- * except `error`. As an array it has one element. The methods of arrays and strings return `true`.
+ * Stands for the unknown result of a successful call. It is truthy, and so are its properties, except `error`, and the
+ * results of its methods. It iterates over one element. After 1,000 reads, each is `undefined`, so that loops end.
  * @returns {unknown}
  */
-export function createAssumedResult(depth = 3, isMethod = false, usage = { callCount: 0 }) {
-  if (depth === 0) return true;
-  return new Proxy(isMethod ? () => {} : {}, {
+export function createAssumedResult(isMethod = false, usage = { readCount: 0 }) {
+  const readValue = (namesMethod = false) =>
+    ++usage.readCount > 1000 ? undefined : createAssumedResult(namesMethod, usage);
+  const handler = {
+    // NativeFunction reads this marker.
+    isAssumedResult: true,
+    /** @param {object} _ @param {string | symbol} key */
     get(_, key) {
       if (key === Symbol.toPrimitive) return () => 1;
-      if (key === Symbol.iterator) return () => [createAssumedResult(depth - 1, false, usage)].values();
-      if (typeof key === "symbol" || key === "error" || Number(key) > 0) return undefined;
-      const namesMethod = key !== "length" && (key in Array.prototype || key in String.prototype);
-      return createAssumedResult(depth - 1, namesMethod, usage);
+      if (key === Symbol.iterator) return () => [readValue()].values();
+      if (typeof key === "symbol" || key === "error") return undefined;
+      return readValue(key !== "length" && [Array, String, Number].some((type) => key in type.prototype));
     },
-    apply() {
-      // A loop that removes elements would never end.
-      if (++usage.callCount > 1000) throw new TypeError("An assumed result received over 1000 method calls");
-      return true;
-    },
-  });
+    apply: () => readValue(),
+  };
+  return new Proxy(isMethod ? () => {} : {}, handler);
 }

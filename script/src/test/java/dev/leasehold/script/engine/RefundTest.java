@@ -95,6 +95,17 @@ class RefundTest {
     "refuseAfterMethodOfResponse, 100",
     "recoverWithMintOfResponse, 153",
     "recoverWithScanOfResponse, 150",
+    "recoverWithResponseAsId, 150",
+    "recoverWithResultOfMethod, 150",
+    "recoverWithNumericKey, 150",
+    "recoverAfterEarlierOperation, 150",
+    "recoverBesideOtherBranch, 150",
+    "throwTypeErrorInCallback, 100",
+    "throwRangeErrorInCallback, 100",
+    "throwTypeErrorAfterResponse, 100",
+    "refuseAfterEarlierOperation, 100",
+    "refuseAfterRecursionOnResponse, 100",
+    "refuseAfterSettlingOtherBranch, 100",
     "failBranchesInOneTurn, 100",
     "timeOutAfterLosingRace, 101",
     "settleBranchesAfterFailure, 200"
@@ -311,12 +322,6 @@ class RefundTest {
   }
 
   @Test
-  void keepsChangesIfOnlyAssumedResponseExceedsLimit() {
-    assertThat(runCase("recoverWithRecursionOnResponse", "balance").call("getTotal"))
-        .isEqualTo("150");
-  }
-
-  @Test
   @ExpectedToFail(
       value = "Changes are undone if a catch recovers only for a specific value of a response",
       withExceptions = AssertionError.class)
@@ -324,21 +329,32 @@ class RefundTest {
     assertThat(runCase("recoverIfStatusMatches", "balance").call("getTotal")).isEqualTo("150");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Changes stay if a catch fails only for a specific value of a response",
+      withExceptions = AssertionError.class)
+  void undoesChangesIfFailureDependsOnValueOfResponse() {
+    assertThat(runCase("failIfFallbackIsDeclined", "balance").call("getTotal")).isEqualTo("100");
+  }
+
   @ParameterizedTest(name = "{0}")
-  @CsvSource({"throwTypeErrorInCallback", "refuseAfterEarlierOperation"})
-  void reportsFailureAfterAssumedRecovery(String name) {
+  @CsvSource({
+    "recoverIfStatusMatches, undone",
+    "recoverUnlessBanned, undone",
+    "recoverWithRecursionOnResponse, undone",
+    "recoverWithoutEarlierCall, undone",
+    "failIfFallbackIsDeclined, saved"
+  })
+  void reportsOutcomeThatContradictsRecoveryCheck(String name, String expectedOutcome) {
     assertThat(runCase(name, "balance").listAmbiguousCleanups())
-        .singleElement()
+        .last()
         .asString()
-        .contains("saved: those before TypeError");
+        .containsPattern(expectedOutcome + ": those before (the caught )?TypeError");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Changes stay, and are only reported, if a catch fails with a TypeError of its own",
-      withExceptions = AssertionError.class)
-  void undoesChangesIfCallbackThrowsTypeError() {
-    assertThat(runCase("throwTypeErrorInCallback", "balance").call("getTotal")).isEqualTo("100");
+  void undoesChangesIfHandlerRefusesAfterMintOfResponse() {
+    assertThat(runCase("refuseAfterMintOfResponse", "property").getState()).contains("'gold':0");
   }
 
   @Test
@@ -385,6 +401,8 @@ class RefundTest {
     "refundUnlessDone",
     "refundUnlessResult",
     "refundUnlessResultProperty",
+    "refundUnlessNumericKey",
+    "refundUnlessResultIsUsed",
     "refundUnlessDoneInTime"
   })
   void withholdsRefundOfCancelledHandlerUntilRetry(String name) {

@@ -50,7 +50,6 @@ async function runAttempt(method, savedState, unwindings, skippedTries, recovere
   const openCatchIds = new Set();
   /** @type {Map<number, {setupTurn: number, entryTurn: number}>} The cleanups that are entered and not left, by ID. */
   const runningCleanups = new Map();
-  let finalError;
   const getUnwindingError = () => planned?.error ?? new Error("unwinding");
 
   /** @param {boolean} isCatch */
@@ -91,8 +90,8 @@ async function runAttempt(method, savedState, unwindings, skippedTries, recovere
     };
   }
 
-  /** Continues while the current turn's cleanups wait. Returns whether the handler then fails. @param {unknown} error */
-  async function continueCleanups(error) {
+  /** Continues while the current turn's cleanups wait. Returns whether the handler then fails. */
+  async function continueCleanups() {
     const failedTurn = turn;
     const waitingErrors = { suspended, suspendedTryId, suspendedTryError };
     const followsError = ({ setupTurn, entryTurn }) => setupTurn <= failedTurn && entryTurn >= failedTurn;
@@ -103,7 +102,7 @@ async function runAttempt(method, savedState, unwindings, skippedTries, recovere
     }
     turn = failedTurn;
     ({ suspended, suspendedTryId, suspendedTryError } = waitingErrors);
-    return result === "failed" && (finalError === error || !(finalError instanceof TypeError));
+    return result === "failed";
   }
 
   const ctx = {
@@ -115,10 +114,7 @@ async function runAttempt(method, savedState, unwindings, skippedTries, recovere
   PATTERN.lastIndex = 0;
   method(ctx).then(
     (value) => (result ??= value),
-    (error) => {
-      finalError = error;
-      result ??= "failed";
-    },
+    () => (result ??= "failed"),
   );
   for (let hasReplied = false; ;) {
     await new Promise(setImmediate);
@@ -131,7 +127,7 @@ async function runAttempt(method, savedState, unwindings, skippedTries, recovere
     const hasThrown = result === "failed" && !hasReplied;
     let isFailure = openCatchIds.size === 0;
     if (!isFailure && (suspended || suspendedTryId) && !recoveredTurns.has(turn)) {
-      isFailure = await continueCleanups(suspended?.error ?? suspendedTryError);
+      isFailure = await continueCleanups();
       if (!isFailure) {
         recoveredTurns.add(turn);
         return null;

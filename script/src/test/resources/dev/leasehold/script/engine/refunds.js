@@ -58,6 +58,11 @@ async function lootAndThrow(ctx, add) {
     await wait(ctx);
   }
 }
+/** Recovers from `lootAndThrow` if `isAccepted` holds for a call's `response`. */
+const recoverIf = (ctx, add, response, isAccepted) =>
+  lootAndThrow(ctx, add).catch(async (error) => {
+    if (!isAccepted(await ctx.call("echo/1", "echo", response))) throw error;
+  });
 async function claimAndRefuse(ctx, add) {
   await wait(ctx);
   add(100);
@@ -628,6 +633,45 @@ const CASES = {
       .finally(() => cooldown)
       .catch(() => refuse("no"));
   },
+  throwRangeErrorInCallback: (ctx, add) => lootAndThrow(ctx, add).catch(() => "x".repeat(-1)),
+  throwTypeErrorAfterResponse: (ctx, add) =>
+    lootAndThrow(ctx, add).catch(async (error) => (await wait(ctx)).name + error.details.reason),
+  refuseAfterMintOfResponse: (ctx, add) => CASES.recoverWithMintOfResponse(ctx, add).then(() => refuse("no")),
+  refuseAfterRecursionOnResponse: (ctx, add) => CASES.recoverWithRecursionOnResponse(ctx, add).then(() => refuse("no")),
+  refuseAfterSettlingOtherBranch: (ctx, add) =>
+    Promise.allSettled([lootAndThrow(ctx, add), sleep(ctx).then(() => sleep(ctx))]).then(() => refuse("no")),
+  recoverBesideOtherBranch: (ctx, add) =>
+    Promise.allSettled([lootAndThrow(ctx, add), sleep(ctx).then(() => sleep(ctx))]).then(() => {}),
+  recoverAfterEarlierOperation(ctx, add) {
+    const response = wait(ctx);
+    const cooldown = sleep(ctx);
+    return response
+      .then(() => add(50).quest)
+      .finally(() => cooldown)
+      .catch(() => {});
+  },
+  recoverWithResponseAsId: (ctx, add) =>
+    lootAndThrow(ctx, add).catch(async () => ctx.call((await ctx.call("echo/1", "echo", { id: "echo/2" })).id, "echo")),
+  recoverWithResultOfMethod: (ctx, add) =>
+    recoverIf(ctx, add, { slots: [1] }, ({ slots }) => slots.filter(Boolean).length),
+  recoverWithNumericKey: (ctx, add) => recoverIf(ctx, add, { 7: true }, (response) => response[7]),
+  recoverUnlessBanned: (ctx, add) => recoverIf(ctx, add, { name: "a" }, ({ name }) => !name.includes("banned")),
+  failIfFallbackIsDeclined: (ctx, add) => recoverIf(ctx, add, { isAccepted: false }, ({ isAccepted }) => isAccepted),
+  recoverWithoutEarlierCall(ctx, add) {
+    const loot = async () => {
+      try {
+        return add(50).quest;
+      } finally {
+        await sleep(ctx);
+      }
+    };
+    return loot().catch(
+      async () => (await ctx.call("echo/1", "echo", { status: "ok" })).status === "ok" || refuse("no"),
+    );
+  },
+  refundUnlessNumericKey: (ctx, add) => refundUnless(ctx, add, () => wait(ctx).then((response) => response[1001])),
+  refundUnlessResultIsUsed: (ctx, add) =>
+    refundUnless(ctx, add, () => wait(ctx).then(({ id }) => (ctx.cancelTimer(id), true))),
   async refuseInIteratorReturn(ctx, add) {
     for await (const value of createIterable(ctx, () => claimAndRefuse(ctx, add))) if (value) break;
   },
