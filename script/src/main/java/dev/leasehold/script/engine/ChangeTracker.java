@@ -108,6 +108,12 @@ final class ChangeTracker implements WriteListener {
       return isIncrease ? increases : decreases;
     }
 
+    void discardAmounts() {
+      increases = Sums.NONE;
+      decreases = Sums.NONE;
+      cleanupValues = List.of();
+    }
+
     private void addDifference(Origin origin, double difference) {
       if (difference > 0 && increases == Sums.NONE) {
         increases = new Sums();

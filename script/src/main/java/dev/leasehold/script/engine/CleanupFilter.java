@@ -37,7 +37,10 @@ final class CleanupFilter extends CleanupRecorder {
     /** False for a first run without a summary, as in format 3, which lists only whole arrays. */
     private final boolean hasElementChanges;
 
-    private Allowance(List<Change> firstChanges, boolean hasElementChanges) {
+    private final long timeMillis;
+
+    private Allowance(List<Change> firstChanges, boolean hasElementChanges, long timeMillis) {
+      this.timeMillis = timeMillis;
       this.hasElementChanges = hasElementChanges;
       firstChanges.forEach(change -> getChanges(change.target()).add(change));
     }
@@ -45,7 +48,7 @@ final class CleanupFilter extends CleanupRecorder {
     private Allowance(Allowance original) {
       this(
           original.changes.values().stream().flatMap(List::stream).toList(),
-          original.hasElementChanges);
+          original.hasElementChanges, original.timeMillis);
       isExceeded = original.isExceeded;
     }
 
@@ -83,7 +86,7 @@ final class CleanupFilter extends CleanupRecorder {
       // An undone step must leave the allowance as replay will find it.
       allowance = new Allowance(allowance);
     } else if (firstRun != null && firstRun.changes() != null) {
-      allowance = new Allowance(firstRun.changes(), StepInput.findSummary(step.input) != null);
+      allowance = new Allowance(firstRun.changes(), StepInput.findSummary(step.input) != null, firstRun.timeMillis());
     }
     CleanupFilter filter = new CleanupFilter(step, transaction, allowance);
     if (!(step.input instanceof StepInput.Rerun)) {
@@ -220,9 +223,14 @@ final class CleanupFilter extends CleanupRecorder {
       step.restoreValue(location, write.originalValue);
       return;
     }
+    double firstDeadline = step.shiftDeadline(write.value, limits.timeMillis);
+    boolean isTime =
+        step.isCurrentTime(write.value)
+            || (!Double.isNaN(firstDeadline)
+                && valueHashes.contains(hashValue(Numbers.boxNumber(firstDeadline))));
     // A replay of format 3 must withhold what version 0.3.0 did.
     if (isExcessive
-        && !(limits.hasElementChanges && step.isCurrentTime(write.value))
+        && !(limits.hasElementChanges && isTime)
         && !valueHashes.contains(valueHash)
         && location.readValue() instanceof Number number) {
       reportWrite(Outcome.WITHHELD, location, write, excess);

@@ -20,6 +20,7 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -295,6 +296,7 @@ final class CompensationFilter {
   /** Filters the state changes. Requires that tracking has stopped and the views are flushed. */
   void finishStep(ChangeTracker tracker) {
     for (ChangeTracker.Entry entry : tracker.listEntries()) {
+      matchDeadline(entry);
       countOrdinaryWrites(entry, true);
       countOrdinaryWrites(entry, false);
     }
@@ -323,6 +325,33 @@ final class CompensationFilter {
     if (step.result != null && compensations.undoneError != null) {
       step.getReport()
           .addFinding(Outcome.UNDONE, "those before the caught " + compensations.undoneError);
+    }
+  }
+
+  /** A number that differs from the first run's by exactly the elapsed time is no amount. */
+  private void matchDeadline(ChangeTracker.Entry entry) {
+    Long firstMillis = compensations.timeMillis;
+    if (summary != null || !runsCleanups || firstMillis == null) {
+      return;
+    }
+    double firstValue = step.shiftDeadline(entry.value, firstMillis);
+    if (Double.isNaN(firstValue)) {
+      return;
+    }
+    double difference = firstValue - ((Number) requireNonNull(entry.value)).doubleValue();
+    List<Account> accounts = List.of(findAccount(entry, true), findAccount(entry, false));
+    for (Account account : accounts) {
+      double expected = account.expected - account.attempted + account.recovery;
+      difference += account.applySign(entry.getSums(account.isIncrease).getTotal() - expected);
+    }
+    if (Math.abs(difference) <= TOLERANCE || accounts.getFirst().values.contains(firstValue)) {
+      entry.discardAmounts();
+      compensations.conflicts.remove(entry.target);
+      for (Account account : accounts) {
+        account.attempted = account.expected;
+        account.recovery = 0;
+        account.hasReachedValue = true;
+      }
     }
   }
 
@@ -453,6 +482,9 @@ final class CompensationFilter {
       compensations.startSequence = step.startSequence;
     }
     compensations.endSequence = step.release.realm.cleanups.getSequence();
+    if (step.input instanceof StepInput.Rerun rerun) {
+      compensations.timeMillis = rerun.history().findTimeMillis();
+    }
     if (step.input instanceof StepInput.Rerun rerun && step.continuation.hasSuccessfulCall) {
       // After unwinding, CleanupFilter checks the local variables.
       compensations.mayHaveLostFlag |=

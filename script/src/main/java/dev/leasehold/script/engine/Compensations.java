@@ -105,6 +105,9 @@ final class Compensations {
 
   long endSequence;
 
+  /** The time that the latest first run has read, or null. */
+  @Nullable Long timeMillis;
+
   /** Whether the cleanups reverse all that was undone, so that the result is that of Node.js. */
   boolean isBalanced = true;
 
@@ -146,6 +149,7 @@ final class Compensations {
     copy.mayLoseReversal = mayLoseReversal;
     copy.startSequence = startSequence;
     copy.endSequence = endSequence;
+    copy.timeMillis = timeMillis;
     copy.isBalanced = isBalanced;
     copy.mayHaveLostFlag = mayHaveLostFlag;
     copy.isFirstRunComplete = isFirstRunComplete;

@@ -498,6 +498,18 @@ final class Step implements StepTrace.Observer {
         && number.doubleValue() == timeMillis.doubleValue();
   }
 
+  /**
+   * Returns what {@code value} would be with the clock at {@code earlierMillis}, if it can be a
+   * deadline computed from the time that the step has read. Otherwise returns NaN.
+   */
+  double shiftDeadline(@Nullable Object value, long earlierMillis) {
+    return timeMillis != null
+            && value instanceof Number number
+            && number.doubleValue() > timeMillis.doubleValue()
+        ? number.doubleValue() - (double) (timeMillis - earlierMillis)
+        : Double.NaN;
+  }
+
   @Override
   public void onSegment(boolean isLateCleanup) {
     if (recorder != null || (isLateCleanup && continuation.hasSuccessfulCall)) {

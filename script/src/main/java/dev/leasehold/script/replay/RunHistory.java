@@ -30,6 +30,15 @@ public record RunHistory(
     UNHANDLED
   }
 
+  /** Returns null if no run has read the time. */
+  public @Nullable Long findTimeMillis() {
+    return samples.stream()
+        .filter(sample -> sample.source() == Source.TIME)
+        .map(Sample::value)
+        .findFirst()
+        .orElse(null);
+  }
+
   public RunHistory withVerdict(Verdict newVerdict) {
     return new RunHistory(runCount, samples, randomPositions, summary, newVerdict);
   }

@@ -362,12 +362,25 @@ class RefundTest {
     assertThat(runCase("assignTimeAfterRefusal", "property").unhandledFailures).isEmpty();
   }
 
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({"assignDeadlineAfterRefusal", "assignDeadlineInFinally", "shortenDeadlineInFinally"})
+  void savesDeadlineAfterUndoneTurn(String name) {
+    TestObject object = runCase(name, "property");
+    assertThat(object.unhandledFailures).isEmpty();
+    assertThat(object.getState()).contains("'valueInCleanup':" + (object.host.getWallTimeMillis() - 1 + 5));
+  }
+
   @Test
   @ExpectedToFail(
-      value = "After an undone turn, a number computed from the time counts as an amount",
+      value = "After an undone turn, a time in seconds counts as an amount",
       withExceptions = AssertionError.class)
-  void savesDeadlineAfterUndoneTurn() {
-    assertThat(runCase("assignDeadlineAfterRefusal", "property").unhandledFailures).isEmpty();
+  void savesScaledTimeAfterUndoneTurn() {
+    assertThat(runCase("assignScaledTimeAfterRefusal", "property").unhandledFailures).isEmpty();
+  }
+
+  @Test
+  void withholdsRefundThatEqualsElapsedTime() {
+    assertThat(runCase("refundElapsedTime", "property").call("getTotal")).isEqualTo("105");
   }
 
   @ParameterizedTest(name = "{0}")

@@ -683,6 +683,23 @@ const CASES = {
   },
   assignTimeAfterRefusal: (ctx, add) => assignAfterRefusal(ctx, add, Date.now),
   assignDeadlineAfterRefusal: (ctx, add) => assignAfterRefusal(ctx, add, () => Date.now() + 5),
+  assignScaledTimeAfterRefusal: (ctx, add) => assignAfterRefusal(ctx, add, () => Date.now() / 1000),
+  assignDeadlineInFinally: (ctx, add) =>
+    claimAndRefuse(ctx, add).finally(() => wait(ctx).then(() => (ctx.state.valueInCleanup = Date.now() + 5))),
+  shortenDeadlineInFinally: (ctx, add) =>
+    CASES.assignDeadlineInFinally(ctx, () => (add(1), (ctx.state.valueInCleanup = Date.now() + 60_000))),
+  /** The test's clock advances by 1 ms between the two runs. */
+  async refundElapsedTime(ctx, add) {
+    let isDone = false;
+    try {
+      await wait(ctx);
+      ctx.state.isDone = isDone = true;
+      refuse("no");
+    } finally {
+      await wait(ctx);
+      if (Date.now()) add(isDone ? 5 : 6);
+    }
+  },
   refundUnlessSlept: (ctx, add) => refundUnless(ctx, add, () => sleep(ctx).then(() => true)),
   refundUnlessExchanged: (ctx, add) => refundUnless(ctx, add, () => ctx.exchange(() => ({}))),
   releaseAfterUndoneIncrease: (ctx, add) => runCounted(ctx, () => wait(ctx).then(() => refuse("no", add(1)))),
