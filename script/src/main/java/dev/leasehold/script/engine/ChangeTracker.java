@@ -86,6 +86,9 @@ final class ChangeTracker implements WriteListener {
 
     boolean hasCleanupWrite;
 
+    /** Whether {@link Origin#RESUMED_CLEANUP} has assigned another value that is no amount. */
+    private boolean hasResumedAssignment;
+
     /** See {@link Amount#isNet}. */
     private boolean isNet;
 
@@ -371,6 +374,8 @@ final class ChangeTracker implements WriteListener {
             : Double.NaN;
     if (!Double.isFinite(difference)) {
       entry.otherWriteOrigin = origin;
+      entry.hasResumedAssignment |=
+          origin == Origin.RESUMED_CLEANUP && !isSameValue(previous, value);
       return;
     }
     entry.addDifference(origin, difference);
@@ -488,6 +493,7 @@ final class ChangeTracker implements WriteListener {
     List<Amount> amounts = new ArrayList<>();
     List<Message> messages = new ArrayList<>();
     List<Target> cleanupTargets = new ArrayList<>();
+    List<Target> resumedTargets = new ArrayList<>();
     List<Conflict> conflicts = new ArrayList<>();
     long length = 0;
     for (Entry entry : entries.values()) {
@@ -496,6 +502,9 @@ final class ChangeTracker implements WriteListener {
         break;
       } else if (entry.hasCleanupWrite) {
         cleanupTargets.add(entry.target);
+      }
+      if (entry.hasResumedAssignment && entry.target.nodeId() != 0) {
+        resumedTargets.add(entry.target);
       }
       if (isConflict(entry)) {
         conflicts.add(
@@ -531,6 +540,7 @@ final class ChangeTracker implements WriteListener {
         amounts,
         messages,
         cleanupTargets,
+        resumedTargets,
         conflicts,
         countOrdinaryWrites(),
         countOtherChanges(),

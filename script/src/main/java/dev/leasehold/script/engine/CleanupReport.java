@@ -132,6 +132,11 @@ final class CleanupReport {
     }
   }
 
+  void addUndoneAssignment(Target target) {
+    addLazyFinding(
+        Outcome.UNDONE, () -> "a write of " + formatPath(findNode(target.nodeId()), target.key()));
+  }
+
   void addIncrement(Outcome outcome, Location location, double increment) {
     recordAmount(outcome, increment);
     addWrite(outcome, location, " += " + Numbers.boxNumber(increment));

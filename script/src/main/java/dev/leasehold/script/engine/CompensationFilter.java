@@ -296,6 +296,7 @@ final class CompensationFilter {
   /** Filters the state changes. Requires that tracking has stopped and the views are flushed. */
   void finishStep(ChangeTracker tracker) {
     for (ChangeTracker.Entry entry : tracker.listEntries()) {
+      compensations.undoneAssignments.remove(entry.target);
       matchDeadline(entry);
       countOrdinaryWrites(entry, true);
       countOrdinaryWrites(entry, false);
@@ -567,6 +568,7 @@ final class CompensationFilter {
         reportAmount(Outcome.UNDONE, account, null, amount);
       }
     }
+    compensations.undoneAssignments.forEach(step.getReport()::addUndoneAssignment);
     for (Message message : compensations.listMessages()) {
       if ((message.origin().isCleanup() || message.origin() == Origin.RESUMED_CLEANUP)
           && (step.undone || !message.arguments().equals("{}"))

@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -98,6 +99,10 @@ final class Compensations {
   private final Map<Message, Integer> messageCounts = new LinkedHashMap<>();
 
   final Set<Target> cleanupTargets = new HashSet<>();
+
+  /** The {@link ChangeSummary#resumedTargets} that no saved step has written since. */
+  final Set<Target> undoneAssignments = new LinkedHashSet<>();
+
   final Map<Target, Conflict> conflicts = new HashMap<>();
 
   /** Identify the cleanups of the failed steps; see {@code Cleanup.followsStep}. */
@@ -145,6 +150,7 @@ final class Compensations {
     accounts.forEach((key, account) -> copy.accounts.put(key, account.createCopy()));
     copy.messageCounts.putAll(messageCounts);
     copy.cleanupTargets.addAll(cleanupTargets);
+    copy.undoneAssignments.addAll(undoneAssignments);
     copy.conflicts.putAll(conflicts);
     copy.mayLoseReversal = mayLoseReversal;
     copy.startSequence = startSequence;
@@ -207,6 +213,7 @@ final class Compensations {
     }
     summary.messages().forEach(message -> messageCounts.merge(message, 1, Integer::sum));
     cleanupTargets.addAll(summary.cleanupTargets());
+    undoneAssignments.addAll(summary.resumedTargets());
     summary.conflicts().forEach(conflict -> conflicts.put(conflict.target(), conflict));
     hasReportedSavedChange = false;
   }

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * CompensationFilter}. It includes what waiting cleanups do if each response is {@code undefined}.
  *
  * @param cleanupTargets the locations that cleanups wrote
+ * @param resumedTargets those to which {@link Origin#RESUMED_CLEANUP} assigned no amount
  * @param ordinaryWriteCount the number of locations that code outside cleanups wrote
  * @param otherChangeCount that code's effects and writes that are not amounts, unless a cleanup
  *     overwrote them
@@ -19,6 +20,7 @@ public record ChangeSummary(
     List<Amount> amounts,
     List<Message> messages,
     List<Target> cleanupTargets,
+    List<Target> resumedTargets,
     List<Conflict> conflicts,
     int ordinaryWriteCount,
     int otherChangeCount,

@@ -357,6 +357,29 @@ class RefundTest {
     assertThat(runCase("refuseAfterMintOfResponse", "property").getState()).contains("'gold':0");
   }
 
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "unlockAndThrowInFinally",
+    "deleteLockAndThrowInFinally",
+    "unlockAndThrowUnderCounter",
+    "unlockAndThrowInGenerator"
+  })
+  void reportsUndoneUnlockOfCleanupThatThrows(String name) {
+    TestObject object = runCase(name, "balance");
+    assertThat(object.getState()).contains("'isBusy':true");
+    assertThat(object.listAmbiguousCleanups())
+        .singleElement()
+        .asString()
+        .contains("undone: a write of state.isBusy");
+  }
+
+  @Test
+  void reportsNoUndoneUnlockThatOuterCleanupRepeats() {
+    TestObject object = runCase("unlockAgainInOuterFinally", "balance");
+    assertThat(object.getState()).contains("'isBusy':false");
+    assertThat(object.unhandledFailures).isEmpty();
+  }
+
   @Test
   void savesCurrentTimeAfterUndoneTurn() {
     assertThat(runCase("assignTimeAfterRefusal", "property").unhandledFailures).isEmpty();

@@ -110,6 +110,16 @@ async function assignAfterRefusal(ctx, add, getValue) {
 function rethrowError(error) {
   throw error;
 }
+async function runWithFailingUnlock(ctx, unlock) {
+  ctx.state.isBusy = true;
+  try {
+    await wait(ctx);
+  } finally {
+    await wait(ctx);
+    unlock();
+    rethrowError(new Error("closing"));
+  }
+}
 const invalidateState = (ctx) => void (ctx.state.invalid = NaN);
 
 async function* listAmounts(ctx) {
@@ -674,6 +684,23 @@ const CASES = {
     refundUnless(ctx, add, () => wait(ctx).then(({ id }) => (ctx.cancelTimer(id), true))),
   async refuseInIteratorReturn(ctx, add) {
     for await (const value of createIterable(ctx, () => claimAndRefuse(ctx, add))) if (value) break;
+  },
+  unlockAndThrowInFinally: (ctx) => runWithFailingUnlock(ctx, () => (ctx.state.isBusy = false)),
+  deleteLockAndThrowInFinally: (ctx) => runWithFailingUnlock(ctx, () => delete ctx.state.isBusy),
+  unlockAndThrowUnderCounter: (ctx) => runCounted(ctx, () => CASES.unlockAndThrowInFinally(ctx)),
+  unlockAgainInOuterFinally: (ctx) => CASES.unlockAndThrowInFinally(ctx).finally(() => (ctx.state.isBusy = false)),
+  async unlockAndThrowInGenerator(ctx) {
+    async function* listPages() {
+      ctx.state.isBusy = true;
+      try {
+        yield await wait(ctx);
+      } finally {
+        await wait(ctx);
+        ctx.state.isBusy = false;
+        rethrowError(new Error("closing"));
+      }
+    }
+    for await (const page of listPages()) if (page) break;
   },
   async refuseAfterReplacingElement(ctx) {
     ctx.state.queue.pop();
