@@ -9,6 +9,9 @@ Found by a model testing [the fix of refunds after a cancellation](refund-after-
 **Fix.** A payment can have any form, so the rule is reversed. `CancellationProbe.reportPossibleRefunds` lists each saved message, balance change and write,
 except one that clears a value or reverses the handler's own increase.
 
-**Cost.** An unconditional `unlock` message or `status = "idle"` gets a dead letter too. A refund that only clears a value, as in `delete debts[id]`, still gets none unless a probe withholds it.
+That still hid a refund that clears a value, as in `if (status !== "ok") delete debts[id]`. Its writes are those of an unlock, and only the condition differs.
+So the exception now needs a block whose source has no condition, no call and no assigned variable; see `Cleanup.isUnconditionalSource`.
+
+**Cost.** An unconditional `unlock` message or `status = "idle"` gets a dead letter too, and so does a release in a callback, in a helper or beside a condition.
 
 **Test.** `RefundTest.reportsSavedRefundOfCancelledHandler`.

@@ -33,6 +33,7 @@ import dev.leasehold.script.compiler.runtime.CompiledCode;
 import dev.leasehold.script.compiler.runtime.Iteration;
 import dev.leasehold.script.compiler.runtime.Operators;
 import dev.leasehold.script.graal.Values;
+import dev.leasehold.script.graal.Cleanup;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Label;
 import java.util.ArrayList;
@@ -320,7 +321,8 @@ final class StatementCompiler {
       return;
     }
     if (isAsync) {
-      emitter.invoke(CompiledCode.class, "createFinally", Operand.CODE);
+      boolean isUnconditional = Cleanup.isUnconditionalSource(emitter.getSourceText(node.getFinallyBody()));
+      emitter.invoke(CompiledCode.class, "createFinally", Operand.CODE, emitter.addField(Object.class, _ -> isUnconditional));
     }
     Operand cleanup = isAsync ? emitter.popToLocal() : Operand.NULL;
     AtomicBoolean hasAwait = new AtomicBoolean();

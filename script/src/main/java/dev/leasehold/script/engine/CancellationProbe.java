@@ -93,7 +93,7 @@ final class CancellationProbe {
 
   /**
    * Reports the saved changes of a cancellation in {@link Stage#ASSUMED}, except those that only
-   * release: clearing a value, or reversing the handler's own increase. Follows all filtering.
+   * release in an unconditional block: clearing a value, or reversing the handler's own increase. Follows all filtering.
    */
   static void reportPossibleRefunds(Step step, ChangeTracker tracker) {
     CleanupReport report = step.getReport();
@@ -119,10 +119,11 @@ final class CancellationProbe {
       }
       double difference = entry.getSums(true).getTotal() - entry.getSums(false).getTotal();
       if (difference == 0) {
-        if (entry.otherWriteOrigin != null && !entry.isCleared()) {
+        if (entry.otherWriteOrigin != null && (entry.hasConditionalWrite || !entry.isCleared())) {
           report.addAssignment(Outcome.SAVED, location, null);
         }
       } else if (difference > 0
+ || entry.hasConditionalWrite
           || !step.continuation.savedAmounts.isReversal(entry.target, difference)) {
         report.addIncrement(Outcome.SAVED, location, difference);
       }

@@ -89,6 +89,9 @@ final class ChangeTracker implements WriteListener {
     /** Whether {@link Origin#RESUMED_CLEANUP} has assigned another value that is no amount. */
     private boolean hasResumedAssignment;
 
+    /** Whether a write was outside the blocks of {@link #setUnconditional}. */
+    boolean hasConditionalWrite;
+
     /** See {@link Amount#isNet}. */
     private boolean isNet;
 
@@ -168,6 +171,7 @@ final class ChangeTracker implements WriteListener {
 
   private long scannedViewCount;
   private boolean hasRunCleanup;
+  private boolean isUnconditional;
   private boolean isTruncated;
   private boolean isStopped;
 
@@ -210,6 +214,14 @@ final class ChangeTracker implements WriteListener {
       collectWrites();
       origin = newOrigin;
       hasRunCleanup = true;
+    }
+  }
+
+  /** {@code isInUnconditionalBlock} is {@code Cleanup.isUnconditional} of the running code. */
+  void setUnconditional(boolean isInUnconditionalBlock) {
+    if (isInUnconditionalBlock != isUnconditional && !isStopped) {
+      collectWrites();
+      isUnconditional = isInUnconditionalBlock;
     }
   }
 
@@ -359,6 +371,7 @@ final class ChangeTracker implements WriteListener {
       entry.valueBeforeCleanup = previous;
     }
     entry.latestOrigin = origin;
+    entry.hasConditionalWrite |= !isUnconditional;
     if (previous instanceof Node replaced
         && value instanceof Node copy
         && (copy == replaced || recordCopy(replaced, copy, depth))) {

@@ -334,6 +334,9 @@ final class Step implements StepTrace.Observer {
   public void onRunningCleanup(@Nullable Cleanup cleanup) {
     if (hostAccess.tracker != null) {
       hostAccess.tracker.setOrigin(findOrigin(cleanup));
+      if (input instanceof StepInput.Cancel cancel && cancel.stage() == Stage.ASSUMED) {
+        hostAccess.tracker.setUnconditional(cleanup != null && cleanup.isUnconditional);
+      }
     } else if (isProbe()) {
       boolean isInFinally = cleanup != null && cleanup.isInFinallySetUpBy(startSequence);
       getRecorder().setRecording(isInFinally);

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** One execution of a {@code catch} or {@code finally}, as a block or a promise callback. */
@@ -61,6 +62,10 @@ public final class Cleanup {
     }
   }
 
+  /** A branch, a loop, a call, or an assignment of anything but false, null or an integer. */
+  private static final Pattern VARIABLE_BEHAVIOR =
+      Pattern.compile("[?&|(`]|=(?!\\s*(false|null|\\d+)\\s*(;|}|$))");
+
   /** 0 for a {@code finally}. */
   final int catchNumber;
 
@@ -106,6 +111,9 @@ public final class Cleanup {
    */
   boolean alwaysThrows;
 
+  /** Whether it is a {@code finally} block with {@link #isUnconditionalSource}. */
+  public boolean isUnconditional;
+
   /** Whether its entry began a segment, which its exit must end. */
   boolean ownsSegment;
 
@@ -121,6 +129,11 @@ public final class Cleanup {
     this.setupSequence = setupSequence;
     this.catchNumber = catchNumber;
     this.setupStep = setupStep;
+  }
+
+  /** Returns true only if the block {@code source} makes the same writes after any response. */
+  public static boolean isUnconditionalSource(CharSequence source) {
+    return !VARIABLE_BEHAVIOR.matcher(source).find();
   }
 
   public boolean isSuspended() {

@@ -183,8 +183,13 @@ final class CleanupNodes {
   final class CleanupBlock extends JavaScriptNode implements ResumableNode.WithObjectState {
     @Child private JavaScriptNode body;
     private final boolean isFinally;
+    private final boolean isUnconditional;
 
     CleanupBlock(JavaScriptNode body, boolean isFinally) {
+      isUnconditional =
+          isFinally
+              && body.hasSourceSection()
+              && Cleanup.isUnconditionalSource(body.getSourceSection().getCharacters());
       this.body = body;
       this.isFinally = isFinally;
     }
@@ -198,6 +203,7 @@ final class CleanupNodes {
       if (cleanup == null) {
         return tracker.enterSynchronousCleanup(isFinally, CleanupTracker.findError(nextException));
       }
+      cleanup.isUnconditional = isUnconditional;
       tracker.enterCleanup(cleanup, nextException);
       return cleanup;
     }

@@ -461,7 +461,7 @@ class RefundTest {
   @CsvSource({
     "releaseAfterCall",
     "releaseInEndlessLoop",
-    "releaseUnlessReleased",
+    "clearLocksAfterCall",
     "refundUnlessSlept",
     "refundUnlessExchanged"
   })
@@ -472,11 +472,24 @@ class RefundTest {
     assertThat(object.unhandledFailures).isEmpty();
   }
 
+  @Test
+  void savesAndReportsConditionalReleaseOfCancelledHandler() {
+    TestObject object = cancelCase("releaseUnlessReleased", "balance");
+    assertThat(object.getState()).contains("'level':1,");
+    assertThat(object.listAmbiguousCleanups())
+        .singleElement()
+        .asString()
+        .contains("saved: state.level += -1");
+  }
+
   @ParameterizedTest(name = "{0}")
   @CsvSource({
     "refundUnlessStatus, 30",
     "returnItemUnlessStatus, state.purse",
     "returnKeyUnlessStatus, state.purse.gold",
+    "clearDebtUnlessStatus, state.debt",
+    "reduceDebtUnlessStatus, state.purse.gold += -30",
+    "resetClaimUnlessStatus, state.isClaimed = false",
     "sendUnlessStatus, bank/1",
     "refundPrepaidUnlessStatus, 30",
     "refundUnlessSecondCall, 30",

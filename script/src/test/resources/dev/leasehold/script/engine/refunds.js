@@ -599,6 +599,28 @@ const CASES = {
     CASES.refundUnlessStatus(ctx, (amount) => (amount < 0 ? delete ctx.state.purse : (ctx.state.purse = { gold: 0 }))),
   returnKeyUnlessStatus: (ctx) =>
     CASES.refundUnlessStatus(ctx, (amount) => (amount < 0 ? delete ctx.state.purse.gold : (ctx.state.purse.gold = 1))),
+  clearDebtUnlessStatus: (ctx) =>
+    CASES.refundUnlessStatus(ctx, (amount) => (amount < 0 ? (ctx.state.debt = 30) : delete ctx.state.debt)),
+  reduceDebtUnlessStatus: (ctx) => CASES.refundUnlessStatus(ctx, (amount) => (ctx.state.purse.gold -= amount)),
+  async resetClaimUnlessStatus(ctx) {
+    let isDone = false;
+    ctx.state.isBusy = ctx.state.isClaimed = true;
+    try {
+      isDone = (await wait(ctx)).status === "ok";
+    } finally {
+      ctx.state.isBusy = false;
+      ctx.state.isClaimed = isDone;
+    }
+  },
+  async clearLocksAfterCall(ctx) {
+    ctx.state.isBusy = ctx.state.owner = true;
+    try {
+      await wait(ctx);
+    } finally {
+      ctx.state.isBusy = false;
+      delete ctx.state.owner;
+    }
+  },
   sendUnlessStatus: (ctx) => CASES.refundUnlessStatus(ctx, (amount) => ctx.send("bank/1", "add", { amount })),
   refundPrepaidUnlessStatus: (ctx, add) => CASES.refundUnlessStatus(ctx, (amount) => amount > 0 && add(amount)),
   unlockWithRandomId: (ctx) => unlockByMessage(ctx, () => ({ id: Math.random() })),

@@ -52,8 +52,10 @@ public abstract class CompiledCode extends FunctionCode {
     return (Boolean) canSuspend ? realm.cleanups.createCleanup(false) : null;
   }
 
-  public final Object createFinally() {
-    return realm.cleanups.createCleanup(true);
+  public final Object createFinally(Object isUnconditional) {
+    Cleanup cleanup = realm.cleanups.createCleanup(true);
+    cleanup.isUnconditional = (Boolean) isUnconditional;
+    return cleanup;
   }
 
   public final void beginTry(Cleanup cleanup, Object hasAwaitingFinally, Object hasCatch) {
