@@ -21,7 +21,8 @@ import java.util.stream.LongStream;
 
 /**
  * Checks that a seeded random program which conserves gold as plain JavaScript conserves it in the
- * engine too, or has dead letters that list at least the difference. Unlike {@link
+ * engine too, or has dead letters that list at least the difference. One that succeeds there without
+ * any refusal must leave the same accounts, or have a dead letter. Unlike {@link
  * DifferentialFuzzer}, it knows no rule for failed turns. Arguments: the first seed and the number
  * of programs. With one program, it also prints the source.
  */
@@ -40,7 +41,36 @@ public final class ConservationFuzzer {
   final AtomicInteger reportedCount = new AtomicInteger();
   final AtomicInteger unbalancedCount = new AtomicInteger();
 
-  private record Outcome(long createdGold, List<String> deadLetters, boolean hasEngineError) {}
+  /** Those that succeed in Node.js without any refusal. */
+  final AtomicInteger successfulCount = new AtomicInteger();
+
+  private record Outcome(long createdGold, String accounts, List<String> deadLetters, boolean hasAnyDeadLetter, boolean hasEngineError) {}
+
+  /** What a program does as plain JavaScript. */
+  record Reference(long createdGold, boolean hasSucceeded, boolean hasRefused, String accounts) {
+    static NodeProcess startProcess() throws IOException {
+      return new NodeProcess(PRELUDE + TestObject.readResource("conservation-reference.js"));
+    }
+
+    static Reference runProgram(NodeProcess node, String body) throws IOException {
+      String[] fields = node.runProgram(body).split(" ", -1);
+      return new Reference(Long.parseLong(fields[0]), Boolean.parseBoolean(fields[1]), Boolean.parseBoolean(fields[2]), fields[3]);
+    }
+
+    boolean handlesAllErrors() {
+      return hasSucceeded && !hasRefused;
+    }
+  }
+
+  /** Returns a type with a method {@code run<index>} for each index from {@code firstIndex} on. */
+  static String createSource(int firstIndex, List<String> bodies) {
+    return PRELUDE
+        + "export default defineObject({ init: (ctx) => (ctx.balances.mint('gold', INITIAL_BALANCE), createState()), methods: { sumGold, listAccounts,\n"
+        + IntStream.range(0, bodies.size())
+            .mapToObj(index -> "async run%d(ctx) {\n%s},\n".formatted(firstIndex + index, bodies.get(index)))
+            .collect(Collectors.joining())
+        + "} });";
+  }
 
   public static void main(String[] arguments) {
     int firstSeed = Integer.parseInt(arguments[0]);
@@ -52,9 +82,10 @@ public final class ConservationFuzzer {
     fuzzer.checkSeeds(firstSeed, firstSeed + programCount);
     fuzzer.violations.forEach(System.out::println);
     System.out.printf(
-        "%s of %d programs conserve gold in Node.js. Here %s have an ambiguous_cleanup dead letter, %s do not conserve it, and %d violate the rule.%n",
+        "%s of %d programs conserve gold in Node.js, and %s succeed there without a refusal. Here %s have an ambiguous_cleanup dead letter, %s do not conserve it, and %d violate the rule.%n",
         fuzzer.checkedCount,
         programCount,
+        fuzzer.successfulCount,
         fuzzer.reportedCount,
         fuzzer.unbalancedCount,
         fuzzer.violations.size());
@@ -74,25 +105,20 @@ public final class ConservationFuzzer {
   }
 
   private void checkBatch(int firstSeed, int endSeed) {
-    String source =
-        PRELUDE
-            + "export default defineObject({ init: (ctx) => (ctx.balances.mint('gold', INITIAL_BALANCE), createState()), methods: { sumGold,\n"
-            + IntStream.range(firstSeed, endSeed)
-                .mapToObj(seed -> "async run%d(ctx) {\n%s},\n".formatted(seed, generateBody(seed)))
-                .collect(Collectors.joining())
-            + "} });";
-    try (NodeProcess node =
-            new NodeProcess(PRELUDE + TestObject.readResource("conservation-reference.js"));
+    String source = createSource(firstSeed, IntStream.range(firstSeed, endSeed).mapToObj(ConservationFuzzer::generateBody).toList());
+    try (NodeProcess node = Reference.startProcess();
         ScriptEngine compiler = new GraalEngine(null, true);
         ScriptEngine interpreter = new GraalEngine(null, false)) {
       LoadedRelease compiled = TestObject.compile(compiler, source);
       LoadedRelease interpreted = interpreter.loadRelease(compiled.getRelease());
       for (int seed = firstSeed; seed < endSeed; seed++) {
-        if (node.runProgram(generateBody(seed)).equals("0")) {
+        Reference reference = Reference.runProgram(node, generateBody(seed));
+        if (reference.createdGold == 0) {
           TestObject mixed = new TestObject(compiled, ReloadMode.FROM_DELTAS);
           mixed.host.releases.put(compiled.getRelease().number(), interpreted);
           checkOutcomes(
               seed,
+ reference,
               runProgram(new TestObject(compiled, ReloadMode.NEVER), seed),
               runProgram(mixed, seed));
         }
@@ -102,20 +128,21 @@ public final class ConservationFuzzer {
     }
   }
 
-  private void checkOutcomes(int seed, Outcome compiled, Outcome replayed) {
+  private void checkOutcomes(int seed, Reference reference, Outcome compiled, Outcome replayed) {
+    successfulCount.addAndGet(reference.handlesAllErrors() ? 1 : 0);
     checkedCount.incrementAndGet();
     reportedCount.addAndGet(compiled.deadLetters.isEmpty() ? 0 : 1);
     unbalancedCount.addAndGet(compiled.createdGold == 0 ? 0 : 1);
-    if (isViolation(compiled) || isViolation(replayed)) {
+    if (isViolation(reference, compiled) || isViolation(reference, replayed)) {
       violations.add(
-          "seed %d:%n%s  compiled: %s%n  replayed in the interpreter: %s"
-              .formatted(seed, generateBody(seed), compiled, replayed));
+          "seed %d:%n%s  Node.js: %s%n  compiled: %s%n  replayed in the interpreter: %s"
+              .formatted(seed, generateBody(seed), reference, compiled, replayed));
     }
   }
 
-  private static boolean isViolation(Outcome outcome) {
+  private static boolean isViolation(Reference reference, Outcome outcome) {
     long listedGold = listAmounts(outcome.deadLetters).map(Math::abs).sum();
-    return outcome.hasEngineError || Math.abs(outcome.createdGold) > listedGold;
+    return outcome.hasEngineError || Math.abs(outcome.createdGold) > listedGold || (reference.handlesAllErrors() && !outcome.hasAnyDeadLetter && !outcome.accounts.equals(reference.accounts));
   }
 
   private static Outcome runProgram(TestObject object, int seed) {
@@ -132,7 +159,9 @@ public final class ConservationFuzzer {
     messages.addAll(object.host.effects);
     return new Outcome(
         Long.parseLong(object.call("sumGold")) + listAmounts(messages).sum(),
+        object.call("listAccounts"),
         object.listAmbiguousCleanups(),
+        !object.unhandledFailures.isEmpty(),
         results.toString().matches("(?s).*(Internal error|replayed).*"));
   }
 

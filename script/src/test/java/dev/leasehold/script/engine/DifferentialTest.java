@@ -30,6 +30,7 @@ class DifferentialTest {
     fuzzer.checkSeeds(0, programCount);
     assertThat(fuzzer.violations).isEmpty();
     assertThat(fuzzer.checkedCount).hasValue(programCount);
+    assertThat(fuzzer.successfulCount).hasPositiveValue();
     assertThat(fuzzer.reportedCount).hasValueBetween(1, programCount / 3);
   }
 }

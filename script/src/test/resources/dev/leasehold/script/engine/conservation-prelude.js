@@ -5,13 +5,10 @@ const INITIAL_BALANCE = 1_000_000;
 const createState = () => ({ gold: 0, purse: { coins: 0 }, stacks: [0], flags: {} });
 
 /** Excludes what was sent to the bank. @param {any} ctx */
-const sumGold = (ctx) =>
-  ctx.balances.get("gold") -
-  INITIAL_BALANCE +
-  ctx.state.gold +
-  ctx.state.stacks[0] +
-  ctx.state.purse.coins +
-  (ctx.state.credit ?? 0);
+const listAccounts = ({ balances, state }) => [balances.get("gold") - INITIAL_BALANCE, state.gold, state.stacks[0], state.purse.coins, state.credit ?? 0];
+
+/** @param {any} ctx */
+const sumGold = (ctx) => listAccounts(ctx).reduce((sum, amount) => sum + amount);
 
 /** @param {any} ctx */
 function createHelpers(ctx) {

@@ -1,9 +1,13 @@
 // Runs the programs of ConservationFuzzer as plain JavaScript, which undoes nothing. Each input line is the body of a
-// method in base64. Each output line is the gold that the method has created.
-/* global require, process, Buffer, setImmediate, INITIAL_BALANCE, createState, sumGold */
+// method in base64. Each output line has the gold that the method has created, whether it has succeeded, whether any code
+// has refused, and its accounts.
+/* global require, process, Buffer, setImmediate, INITIAL_BALANCE, createState, sumGold, listAccounts */
+
+let hasRefused = false;
 
 /** @param {string} reason */
 function refuse(reason) {
+  hasRefused = true;
   throw new Error(reason);
 }
 
@@ -25,12 +29,14 @@ async function runProgram(body) {
     sleep: wait,
     call(id, method, args) {
       send(id, method, args);
-      return wait().then(() => method === "refuse" && refuse("callee"));
+      return wait().then(() => (method === "refuse" ? refuse("callee") : (args ?? {})));
     },
   };
-  eval(`async (ctx) => { ${body} }`)(ctx);
+  let hasSucceeded = false;
+  hasRefused = false;
+  eval(`async (ctx) => { ${body} }`)(ctx).then(() => (hasSucceeded = true));
   for (await new Promise(setImmediate); operations.length > 0; await new Promise(setImmediate)) operations.shift()();
-  return sumGold(ctx) + bankBalance;
+  return [sumGold(ctx) + bankBalance, hasSucceeded, hasRefused, JSON.stringify(listAccounts(ctx))].join(" ");
 }
 
 async function serveRequests() {
