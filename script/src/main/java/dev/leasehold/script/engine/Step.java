@@ -125,6 +125,10 @@ final class Step implements StepTrace.Observer {
   private @Nullable Long timeMillis;
   private @Nullable CleanupReport report;
   private int withheldOperationCount;
+
+  /** Describes the latest withheld operation that the script awaits, or is null. */
+  @Nullable String withheldOperation;
+
   Set<Location> restoredLocations = Set.of();
 
   /** The arrays that the step wrote before it began to track its changes. */
@@ -285,8 +289,12 @@ final class Step implements StepTrace.Observer {
     }
     boolean hasCleanups =
         tracker.hasRunCleanup() || (continuation.compensations != null && isHandlerFinished());
-    if (hasCleanups || UndoneCredits.mayHaveFindings(this)) {
+    if (hasCleanups || UndoneCredits.mayHaveFindings(this) || withheldOperation != null) {
       report = null;
+      if (withheldOperation != null) {
+        // Its missing response may have caused the failure.
+        getReport().addFinding(CleanupReport.Outcome.WITHHELD, withheldOperation);
+      }
       CompensationFilter filter = new CompensationFilter(this, summarizeChanges());
       if (hasCleanups) {
         filter.reportLostChanges();
@@ -407,6 +415,7 @@ final class Step implements StepTrace.Observer {
       Continuation.Operation operation = requireNonNull(continuation.findOperation(operationIndex));
       if (!operation.isSleep && Promises.isHandled(operation.promise)) {
         getReport().recordInventedResponse();
+        withheldOperation = hostAccess.describeEffect(effectIndex).target();
       }
       if (++withheldOperationCount > CleanupFilter.MAX_SKIPPED_OPERATIONS) {
         throw new InvalidValueException(
@@ -911,6 +920,11 @@ final class Step implements StepTrace.Observer {
       hostAccess.observeChecksum(release.computeChecksum(continuation));
     }
     recordSavedAmounts();
+    if (input instanceof StepInput.Rerun previous
+        && previous.history().withheldOperation() != null
+        && withheldOperation == null) {
+      getReport().addFinding(CleanupReport.Outcome.WITHHELD, previous.history().withheldOperation());
+    }
     // New containers have their paths only now.
     if (report != null && !hostAccess.isReplay()) {
       unhandledFailure = CleanupFilter.mergeReport(report.toFailure(), unhandledFailure);

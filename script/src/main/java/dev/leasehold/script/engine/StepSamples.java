@@ -129,12 +129,12 @@ final class StepSamples {
         samples,
         Map.of(ROOT_SEGMENT_ID, Math.max(0, finallyPosition)),
         null,
-        RunHistory.Verdict.UNCHECKED);
+        RunHistory.Verdict.UNCHECKED, null);
   }
 
   /** Includes this run, which must have ended. */
   RunHistory createHistory(@Nullable ChangeSummary summary) {
     return new RunHistory(
-        earlierRunCount + 1, samples, randomPositions, summary, StepInput.getVerdict(step.input));
+        earlierRunCount + 1, samples, randomPositions, summary, StepInput.getVerdict(step.input), step.withheldOperation);
   }
 }

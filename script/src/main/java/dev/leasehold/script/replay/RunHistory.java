@@ -12,16 +12,17 @@ import org.jspecify.annotations.Nullable;
  * @param summary of the first run that led to an undoing; null if no {@code CompensationFilter}
  *     applies, as in format 3
  * @param verdict on the errors whose cleanups still await at the end of the step
+ * @param withheldOperation one whose missing response may have failed the latest run, or null
  */
 public record RunHistory(
     int runCount,
     List<Sample> samples,
     Map<Long, Long> randomPositions,
     @Nullable ChangeSummary summary,
-    Verdict verdict) {
+    Verdict verdict, @Nullable String withheldOperation) {
   /** Also stands for the history that format 3 did not log. */
   public static final RunHistory EMPTY =
-      new RunHistory(0, List.of(), Map.of(), null, Verdict.UNCHECKED);
+      new RunHistory(0, List.of(), Map.of(), null, Verdict.UNCHECKED, null);
 
   /** The result of a {@code RecoveryCheck}. */
   public enum Verdict {
@@ -40,7 +41,7 @@ public record RunHistory(
   }
 
   public RunHistory withVerdict(Verdict newVerdict) {
-    return new RunHistory(runCount, samples, randomPositions, summary, newVerdict);
+    return new RunHistory(runCount, samples, randomPositions, summary, newVerdict, withheldOperation);
   }
 
   /** A source of values that can differ between two runs with the same input and state. */
