@@ -32,8 +32,8 @@ import dev.leasehold.script.compiler.ControlFlow.Target;
 import dev.leasehold.script.compiler.runtime.CompiledCode;
 import dev.leasehold.script.compiler.runtime.Iteration;
 import dev.leasehold.script.compiler.runtime.Operators;
-import dev.leasehold.script.graal.Values;
 import dev.leasehold.script.graal.Cleanup;
+import dev.leasehold.script.graal.Values;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Label;
 import java.util.ArrayList;
@@ -321,8 +321,13 @@ final class StatementCompiler {
       return;
     }
     if (isAsync) {
-      boolean isUnconditional = Cleanup.isUnconditionalSource(emitter.getSourceText(node.getFinallyBody()));
-      emitter.invoke(CompiledCode.class, "createFinally", Operand.CODE, emitter.addField(Object.class, _ -> isUnconditional));
+      boolean isUnconditional =
+          Cleanup.isUnconditionalSource(emitter.getSourceText(node.getFinallyBody()));
+      emitter.invoke(
+          CompiledCode.class,
+          "createFinally",
+          Operand.CODE,
+          emitter.addField(Object.class, _ -> isUnconditional));
     }
     Operand cleanup = isAsync ? emitter.popToLocal() : Operand.NULL;
     AtomicBoolean hasAwait = new AtomicBoolean();

@@ -93,7 +93,8 @@ final class CancellationProbe {
 
   /**
    * Reports the saved changes of a cancellation in {@link Stage#ASSUMED}, except those that only
-   * release in an unconditional block: clearing a value, or reversing the handler's own increase. Follows all filtering.
+   * release in an unconditional block: clearing a value, or reversing the handler's own increase.
+   * Follows all filtering.
    */
   static void reportPossibleRefunds(Step step, ChangeTracker tracker) {
     CleanupReport report = step.getReport();
@@ -123,7 +124,7 @@ final class CancellationProbe {
           report.addAssignment(Outcome.SAVED, location, null);
         }
       } else if (difference > 0
- || entry.hasConditionalWrite
+          || entry.hasConditionalWrite
           || !step.continuation.savedAmounts.isReversal(entry.target, difference)) {
         report.addIncrement(Outcome.SAVED, location, difference);
       }

@@ -48,7 +48,8 @@ final class CleanupFilter extends CleanupRecorder {
     private Allowance(Allowance original) {
       this(
           original.changes.values().stream().flatMap(List::stream).toList(),
-          original.hasElementChanges, original.timeMillis);
+          original.hasElementChanges,
+          original.timeMillis);
       isExceeded = original.isExceeded;
     }
 
@@ -86,7 +87,9 @@ final class CleanupFilter extends CleanupRecorder {
       // An undone step must leave the allowance as replay will find it.
       allowance = new Allowance(allowance);
     } else if (firstRun != null && firstRun.changes() != null) {
-      allowance = new Allowance(firstRun.changes(), StepInput.findSummary(step.input) != null, firstRun.timeMillis());
+      allowance =
+          new Allowance(
+              firstRun.changes(), StepInput.findSummary(step.input) != null, firstRun.timeMillis());
     }
     CleanupFilter filter = new CleanupFilter(step, transaction, allowance);
     if (!(step.input instanceof StepInput.Rerun)) {

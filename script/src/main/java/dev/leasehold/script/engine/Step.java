@@ -247,7 +247,8 @@ final class Step implements StepTrace.Observer {
     }
     if (continuation.assumedHandledError != null
         && failure != null
-        && (!continuation.hasRecovered || isSameError(failure.message(), continuation.assumedHandledError))
+        && (!continuation.hasRecovered
+            || isSameError(failure.message(), continuation.assumedHandledError))
         && !hadReplied
         && !isExchangeCallback()
         && !hostAccess.isReplay()
@@ -923,7 +924,8 @@ final class Step implements StepTrace.Observer {
     if (input instanceof StepInput.Rerun previous
         && previous.history().withheldOperation() != null
         && withheldOperation == null) {
-      getReport().addFinding(CleanupReport.Outcome.WITHHELD, previous.history().withheldOperation());
+      getReport()
+          .addFinding(CleanupReport.Outcome.WITHHELD, previous.history().withheldOperation());
     }
     // New containers have their paths only now.
     if (report != null && !hostAccess.isReplay()) {

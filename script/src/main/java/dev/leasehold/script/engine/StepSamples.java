@@ -129,12 +129,18 @@ final class StepSamples {
         samples,
         Map.of(ROOT_SEGMENT_ID, Math.max(0, finallyPosition)),
         null,
-        RunHistory.Verdict.UNCHECKED, null);
+        RunHistory.Verdict.UNCHECKED,
+        null);
   }
 
   /** Includes this run, which must have ended. */
   RunHistory createHistory(@Nullable ChangeSummary summary) {
     return new RunHistory(
-        earlierRunCount + 1, samples, randomPositions, summary, StepInput.getVerdict(step.input), step.withheldOperation);
+        earlierRunCount + 1,
+        samples,
+        randomPositions,
+        summary,
+        StepInput.getVerdict(step.input),
+        step.withheldOperation);
   }
 }

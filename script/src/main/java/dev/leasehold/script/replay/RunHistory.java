@@ -19,7 +19,8 @@ public record RunHistory(
     List<Sample> samples,
     Map<Long, Long> randomPositions,
     @Nullable ChangeSummary summary,
-    Verdict verdict, @Nullable String withheldOperation) {
+    Verdict verdict,
+    @Nullable String withheldOperation) {
   /** Also stands for the history that format 3 did not log. */
   public static final RunHistory EMPTY =
       new RunHistory(0, List.of(), Map.of(), null, Verdict.UNCHECKED, null);
@@ -41,7 +42,8 @@ public record RunHistory(
   }
 
   public RunHistory withVerdict(Verdict newVerdict) {
-    return new RunHistory(runCount, samples, randomPositions, summary, newVerdict, withheldOperation);
+    return new RunHistory(
+        runCount, samples, randomPositions, summary, newVerdict, withheldOperation);
   }
 
   /** A source of values that can differ between two runs with the same input and state. */

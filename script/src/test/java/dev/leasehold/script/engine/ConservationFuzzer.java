@@ -21,8 +21,8 @@ import java.util.stream.LongStream;
 
 /**
  * Checks that a seeded random program which conserves gold as plain JavaScript conserves it in the
- * engine too, or has dead letters that list at least the difference. One that succeeds there without
- * any refusal must leave the same accounts, or have a dead letter. Unlike {@link
+ * engine too, or has dead letters that list at least the difference. One that succeeds there
+ * without any refusal must leave the same accounts, or have a dead letter. Unlike {@link
  * DifferentialFuzzer}, it knows no rule for failed turns. Arguments: the first seed and the number
  * of programs. With one program, it also prints the source.
  */
@@ -44,7 +44,12 @@ public final class ConservationFuzzer {
   /** Those that succeed in Node.js without any refusal. */
   final AtomicInteger successfulCount = new AtomicInteger();
 
-  private record Outcome(long createdGold, String accounts, List<String> deadLetters, boolean hasAnyDeadLetter, boolean hasEngineError) {}
+  private record Outcome(
+      long createdGold,
+      String accounts,
+      List<String> deadLetters,
+      boolean hasAnyDeadLetter,
+      boolean hasEngineError) {}
 
   /** What a program does as plain JavaScript. */
   record Reference(long createdGold, boolean hasSucceeded, boolean hasRefused, String accounts) {
@@ -54,7 +59,11 @@ public final class ConservationFuzzer {
 
     static Reference runProgram(NodeProcess node, String body) throws IOException {
       String[] fields = node.runProgram(body).split(" ", -1);
-      return new Reference(Long.parseLong(fields[0]), Boolean.parseBoolean(fields[1]), Boolean.parseBoolean(fields[2]), fields[3]);
+      return new Reference(
+          Long.parseLong(fields[0]),
+          Boolean.parseBoolean(fields[1]),
+          Boolean.parseBoolean(fields[2]),
+          fields[3]);
     }
 
     boolean handlesAllErrors() {
@@ -67,7 +76,9 @@ public final class ConservationFuzzer {
     return PRELUDE
         + "export default defineObject({ init: (ctx) => (ctx.balances.mint('gold', INITIAL_BALANCE), createState()), methods: { sumGold, listAccounts,\n"
         + IntStream.range(0, bodies.size())
-            .mapToObj(index -> "async run%d(ctx) {\n%s},\n".formatted(firstIndex + index, bodies.get(index)))
+            .mapToObj(
+                index ->
+                    "async run%d(ctx) {\n%s},\n".formatted(firstIndex + index, bodies.get(index)))
             .collect(Collectors.joining())
         + "} });";
   }
@@ -105,7 +116,12 @@ public final class ConservationFuzzer {
   }
 
   private void checkBatch(int firstSeed, int endSeed) {
-    String source = createSource(firstSeed, IntStream.range(firstSeed, endSeed).mapToObj(ConservationFuzzer::generateBody).toList());
+    String source =
+        createSource(
+            firstSeed,
+            IntStream.range(firstSeed, endSeed)
+                .mapToObj(ConservationFuzzer::generateBody)
+                .toList());
     try (NodeProcess node = Reference.startProcess();
         ScriptEngine compiler = new GraalEngine(null, true);
         ScriptEngine interpreter = new GraalEngine(null, false)) {
@@ -118,7 +134,7 @@ public final class ConservationFuzzer {
           mixed.host.releases.put(compiled.getRelease().number(), interpreted);
           checkOutcomes(
               seed,
- reference,
+              reference,
               runProgram(new TestObject(compiled, ReloadMode.NEVER), seed),
               runProgram(mixed, seed));
         }
@@ -142,7 +158,11 @@ public final class ConservationFuzzer {
 
   private static boolean isViolation(Reference reference, Outcome outcome) {
     long listedGold = listAmounts(outcome.deadLetters).map(Math::abs).sum();
-    return outcome.hasEngineError || Math.abs(outcome.createdGold) > listedGold || (reference.handlesAllErrors() && !outcome.hasAnyDeadLetter && !outcome.accounts.equals(reference.accounts));
+    return outcome.hasEngineError
+        || Math.abs(outcome.createdGold) > listedGold
+        || (reference.handlesAllErrors()
+            && !outcome.hasAnyDeadLetter
+            && !outcome.accounts.equals(reference.accounts));
   }
 
   private static Outcome runProgram(TestObject object, int seed) {

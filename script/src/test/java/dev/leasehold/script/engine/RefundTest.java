@@ -390,7 +390,8 @@ class RefundTest {
   void savesDeadlineAfterUndoneTurn(String name) {
     TestObject object = runCase(name, "property");
     assertThat(object.unhandledFailures).isEmpty();
-    assertThat(object.getState()).contains("'valueInCleanup':" + (object.host.getWallTimeMillis() - 1 + 5));
+    assertThat(object.getState())
+        .contains("'valueInCleanup':" + (object.host.getWallTimeMillis() - 1 + 5));
   }
 
   @Test

@@ -5,7 +5,13 @@ const INITIAL_BALANCE = 1_000_000;
 const createState = () => ({ gold: 0, purse: { coins: 0 }, stacks: [0], flags: {} });
 
 /** Excludes what was sent to the bank. @param {any} ctx */
-const listAccounts = ({ balances, state }) => [balances.get("gold") - INITIAL_BALANCE, state.gold, state.stacks[0], state.purse.coins, state.credit ?? 0];
+const listAccounts = ({ balances, state }) => [
+  balances.get("gold") - INITIAL_BALANCE,
+  state.gold,
+  state.stacks[0],
+  state.purse.coins,
+  state.credit ?? 0,
+];
 
 /** @param {any} ctx */
 const sumGold = (ctx) => listAccounts(ctx).reduce((sum, amount) => sum + amount);
