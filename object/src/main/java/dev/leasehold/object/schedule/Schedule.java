@@ -207,6 +207,13 @@ public final class Schedule {
     return timers == null ? null : timers.byName().get(name);
   }
 
+  /** Returns whether one timer is due before {@code timeMillis}, and another is not. */
+  public boolean hasTimersAround(long timeMillis) {
+    return timers != null
+        && timers.byDueTime().first().dueTimeMillis() < timeMillis
+        && timers.byDueTime().last().dueTimeMillis() >= timeMillis;
+  }
+
   public @Nullable ObjectTimer getEarliestTimer() {
     return timers == null ? null : timers.byDueTime().first();
   }

@@ -50,8 +50,18 @@ public final class ObjectFlags {
   /** Status: a feed that has had neither an entry nor a restore, so an import may replace it. */
   public static final int UNUSED_FEED = 1 << 13;
 
+  /** Status: a session has a connection, but the wake time is that of another timer. */
+  public static final int CONNECTED = 1 << 14;
+
   public static final int STATUS_MASK =
-      EXISTS | TICKING | OPEN_WORK | DESTROYED | PROBING | MIGRATION_FAILED | UNUSED_FEED;
+      CONNECTED
+          | EXISTS
+          | TICKING
+          | OPEN_WORK
+          | DESTROYED
+          | PROBING
+          | MIGRATION_FAILED
+          | UNUSED_FEED;
 
   private ObjectFlags() {}
 }

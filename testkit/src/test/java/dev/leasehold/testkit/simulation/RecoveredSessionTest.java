@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sessions after {@code node recover}. */
 class RecoveredSessionTest extends SessionTestBase {
@@ -26,7 +27,10 @@ class RecoveredSessionTest extends SessionTestBase {
         export default defineObject({
           init: () => ({ disconnectCount: 0 }),
           onDisconnect: (ctx) => void ctx.state.disconnectCount++,
-          methods: { countSessions: (ctx) => [ctx.sessions.length, ctx.state.disconnectCount] },
+          methods: {
+            countSessions: (ctx) => [ctx.sessions.length, ctx.state.disconnectCount],
+            setDailyTimer(ctx) { ctx.setTimer("daily", 86_400_000, "setDailyTimer"); },
+          },
         });
         """);
     cluster =
@@ -58,6 +62,13 @@ class RecoveredSessionTest extends SessionTestBase {
       assertThat(countSessions(player)).isEqualTo(isSessionLost ? "[0,0]" : "[0,1]");
     }
     assertThat(listDeadLetters()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void endsSessionOfInactiveObjectWithAnotherTimer(int lostShardId) {
+    PLAYERS.forEach(player -> callMethod(player, "setDailyTimer", "{}"));
+    endsSessionWhoseDetachmentIsLost(lostShardId, /* losesAttachment= */ false);
   }
 
   @Test

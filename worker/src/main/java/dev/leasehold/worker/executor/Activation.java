@@ -11,6 +11,7 @@ import dev.leasehold.protocol.shard.ChainRoot;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.ObjectHeader;
 import dev.leasehold.protocol.shard.Quarantine;
+import dev.leasehold.protocol.shard.TurnRecord;
 import dev.leasehold.script.HandlerKind;
 import dev.leasehold.script.ScriptInstance;
 import dev.leasehold.script.SuspendedHandler;
@@ -350,6 +351,7 @@ final class Activation extends SchedulerEntry {
         | (isDestroyed() ? ObjectFlags.DESTROYED : 0)
         | (isTicking ? ObjectFlags.TICKING : 0)
         | (isUnusedFeed && exists() ? ObjectFlags.UNUSED_FEED : 0)
+        | (getSchedule().hasTimersAround(TurnRecord.NEVER_MILLIS) ? ObjectFlags.CONNECTED : 0)
         | (getLog().hasOpenWork() ? ObjectFlags.OPEN_WORK : 0)
         // The next binding repeats the migration, and restates a failure.
         | (blockingFailure != null && quarantine == null && !isBindingOutdated

@@ -91,7 +91,7 @@ final class SessionHooks {
   /** Makes the timers of a loaded object's sessions from before a recovery due, in memory only. */
   static void scheduleConnectionChecks(Activation activation) {
     long offset = getEventNumberOffset(activation);
-    if (offset != 0 && !activation.isLogUnusable()) {
+    if (offset != 0 && activation.isLoaded() && !activation.isLogUnusable()) {
       streamSessions(activation)
           .filter(session -> !session.listConnectionsBefore(offset).isEmpty())
           .map(session -> session.withConnections(session.connections(), 1).toTimer())

@@ -184,7 +184,8 @@ public final class HeaderTable {
 
   /** Returns whether every replica keeps the object in memory. */
   boolean isResident(int handle) {
-    return getOwnerId(handle) != 0 || hasAnyFlag(handle, PENDING_WORK | BLOCKED);
+    return getOwnerId(handle) != 0
+        || hasAnyFlag(handle, PENDING_WORK | BLOCKED | ObjectFlags.CONNECTED);
   }
 
   int getFailureCount(int handle) {
