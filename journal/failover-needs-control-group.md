@@ -9,6 +9,10 @@ answer on its new worker, although its shard had a majority.
 worker's restore ID, because a data loss can give a number to other scripts. Copying each release into every shard was rejected on paper: it
 changes the stored format, and would not cover earlier releases.
 
-**Cost.** Up to 3 s more for such a failover. One replica of the control group must still run and have applied the release.
+That failed while every replica was down. So heartbeats now list a worker's loaded releases, their answers list those of all workers, and each
+worker fetches and keeps the sources of those.
 
-**Test.** `ControlGroupTest.workerReadsEarlierReleaseWhileTheGroupHasNoMajority`.
+**Cost.** Every worker holds the sources of each release in use. A worker that has lost the control group within a heartbeat of its start may lack one,
+and then needs a replica.
+
+**Tests.** `ControlGroupTest.workerReadsEarlierReleaseWhileTheGroupHasNoMajority` and `workerHasTheReleasesOfOtherWorkersWhileEveryReplicaIsDown`.

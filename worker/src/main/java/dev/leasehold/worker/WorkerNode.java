@@ -214,6 +214,13 @@ public final class WorkerNode implements AutoCloseable {
             .toArray(CompletableFuture[]::new));
   }
 
+  public List<Integer> listLoadedReleases() {
+    return streamExecutors()
+        .flatMap(executor -> executor.listLoadedReleases().stream())
+        .distinct()
+        .toList();
+  }
+
   /**
    * Hands all objects to other workers, and takes no more. The leases stay valid for the gateway.
    */

@@ -98,4 +98,8 @@ public sealed interface ControlChange {
    */
   @Tag(62)
   record RecordDataLoss(long timeMillis) implements ControlChange {}
+
+  /** Raises the settings version, so that every shard gets the outcome of a recovery. */
+  @Tag(63)
+  record RepublishSettings() implements ControlChange {}
 }

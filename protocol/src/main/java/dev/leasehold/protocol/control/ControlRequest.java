@@ -3,6 +3,7 @@ package dev.leasehold.protocol.control;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.codec.Tag;
 import dev.leasehold.protocol.release.Release;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +21,8 @@ public sealed interface ControlRequest {
   record Poll(long knownVersion) implements ControlRequest {}
 
   @Tag(1)
-  record Heartbeat(NodeInfo node, NodeStatistics statistics) implements ControlRequest {}
+  record Heartbeat(NodeInfo node, NodeStatistics statistics, List<Integer> loadedReleases)
+      implements ControlRequest {}
 
   /**
    * Applies {@code change} once per random {@code changeId}. A change of the world settings is

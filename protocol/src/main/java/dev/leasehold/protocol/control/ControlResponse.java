@@ -46,4 +46,8 @@ public sealed interface ControlResponse {
 
   @Tag(8)
   record EntryPage(List<ShardResponse.StorageEntry> entries) implements ControlResponse {}
+
+  /** Answers a heartbeat with the releases that any node has recently had loaded. */
+  @Tag(9)
+  record LoadedReleases(List<Integer> numbers) implements ControlResponse {}
 }

@@ -63,6 +63,9 @@ final class ControlLeader implements Leader {
   /** No gateway may get the event number offset from before a data loss. */
   private boolean isRecordingLoss;
 
+  /** As of the latest {@link #checkDataLoss}. */
+  private boolean isDataLossAccepted;
+
   private final List<Runnable> deferredRequests = new ArrayList<>();
 
   ControlLeader(
@@ -76,34 +79,56 @@ final class ControlLeader implements Leader {
         new SettingsPublisher(
             router,
             shardCount,
-            newer ->
-                proposeOwnChange(new ControlChange.AdoptSettings(newer, loop.getTimeMillis())));
+            newer -> {
+              awaitShardSettings();
+              proposeOwnChange(new ControlChange.AdoptSettings(newer, loop.getTimeMillis()));
+            });
     this.monitor = new NodeMonitor(router, machine.getNodes(), sessions);
     this.relay = new CommandRelay(loop);
     this.graceDeadlineNanos = loop.getNanoTime() + HEARTBEAT_GRACE_PERIOD.toNanos();
   }
 
-  void start(boolean isDataLossAccepted) {
+  void start() {
     router.start();
     // The previous leader may have failed between committing settings and publishing them.
     publisher.publishSettings(state.getConfiguration().settings());
-    if (isDataLossAccepted) {
-      mayLackSettings = true;
-      publisher.runWhenCommitted(() -> mayLackSettings = false);
-      isRecordingLoss = true;
-      proposeChange(
-          new ControlRequest.Change(
-              random.nextLong(), new ControlChange.RecordDataLoss(loop.getTimeMillis())),
-          _ -> {
-            isRecordingLoss = false;
-            deferredRequests.forEach(Runnable::run);
-            deferredRequests.clear();
-          });
-    }
+    checkDataLoss();
     if (state.getConfiguration().tokenKeys().isEmpty()) {
       proposeOwnChange(new ControlChange.AddTokenKey(TokenKey.generate(Role.ADMIN)));
     }
     runMaintenance();
+  }
+
+  /** Records each accepted data loss once, also if it has cost this group no election. */
+  private void checkDataLoss() {
+    boolean wasAccepted = isDataLossAccepted;
+    isDataLossAccepted = machine.isDataLossAccepted();
+    if (isDataLossAccepted && !wasAccepted) {
+      isRecordingLoss = true;
+      proposeChange(
+          new ControlRequest.Change(
+              random.nextLong(), new ControlChange.RecordDataLoss(loop.getTimeMillis())),
+          result -> {
+            isRecordingLoss = false;
+            // A refused proposal is repeated.
+            isDataLossAccepted = result instanceof ControlResponse.Done;
+            deferredRequests.forEach(Runnable::run);
+            deferredRequests.clear();
+          });
+      awaitShardSettings();
+    }
+  }
+
+  /** Creates no settings version until no shard has a newer one, and then one for all shards. */
+  private void awaitShardSettings() {
+    if (!mayLackSettings) {
+      mayLackSettings = true;
+      publisher.runWhenCommitted(
+          () -> {
+            mayLackSettings = false;
+            proposeOwnChange(new ControlChange.RepublishSettings());
+          });
+    }
   }
 
   @Override
@@ -159,6 +184,7 @@ final class ControlLeader implements Leader {
       case ControlChange.AddRelease _,
           ControlChange.AddTokenKey _,
           ControlChange.RecordDataLoss _,
+          ControlChange.RepublishSettings _,
           ControlChange.RemoveTokenKey _ ->
           responder.accept(result);
       case ControlChange.UpdateNodes update -> {
@@ -176,7 +202,7 @@ final class ControlLeader implements Leader {
       case ControlRequest.Poll poll -> session.acceptPoll(poll.knownVersion(), responder);
       case ControlRequest.Heartbeat heartbeat -> {
         monitor.recordHeartbeat(heartbeat, session);
-        responder.accept(new ControlResponse.Done());
+        responder.accept(monitor.listLoadedReleases());
       }
       case ControlRequest.Change _ when mayLackSettings ->
           publisher.runWhenCommitted(() -> handleRequest(session, request, responder));
@@ -265,6 +291,7 @@ final class ControlLeader implements Leader {
     if (++maintenanceCount % POLL_INTERVAL_COUNT == 0) {
       sessions.forEach(ClientSession::answerPoll);
     }
+    checkDataLoss();
     if (!responders.isEmpty()) {
       return;
     }
@@ -272,7 +299,8 @@ final class ControlLeader implements Leader {
     int commonVersion = monitor.computeCommonFormatVersion();
     if (update != null) {
       proposeOwnChange(update);
-    } else if (commonVersion > state.getConfiguration().settings().getFormatVersion()) {
+    } else if (!mayLackSettings
+        && commonVersion > state.getConfiguration().settings().getFormatVersion()) {
       proposeOwnChange(new ControlChange.ActivateFormat(commonVersion));
     }
   }

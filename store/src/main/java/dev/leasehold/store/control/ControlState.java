@@ -251,13 +251,29 @@ final class ControlState {
         Math.max(settings.createRestoreId(change.timeMillis()), eventNumberOffset + 1));
   }
 
-  /** Keeps the active release, which the caller must have activated. */
+  /**
+   * Keeps the active release, which the caller must have activated. Takes the version of {@code
+   * adopted}, because another shard may have used the next one.
+   */
   ControlResponse adoptSettings(WorldSettings adopted) {
-    int activeRelease = configuration.settings().activeRelease();
-    replaceConfiguration(
-        adopted.withEventNumberOffset(configuration.settings().eventNumberOffset()),
+    WorldSettings own = configuration.settings();
+    return replaceConfiguration(
+        new WorldSettings(
+            adopted.version(),
+            own.activeRelease(),
+            adopted.ticksPaused(),
+            adopted.disabledMethods(),
+            own.eventNumberOffset(),
+            adopted.activatedFormatVersion(),
+            adopted.importId(),
+            adopted.changedTickClock()),
         configuration.tokenKeys());
-    return replaceSettings(activeRelease, adopted.ticksPaused(), adopted.disabledMethods());
+  }
+
+  ControlResponse republishSettings() {
+    WorldSettings settings = configuration.settings();
+    return replaceSettings(
+        settings.activeRelease(), settings.ticksPaused(), settings.disabledMethods());
   }
 
   ControlResponse activateFormat(int version) {

@@ -144,6 +144,7 @@ public final class ControlStateMachine implements StateMachine {
       case ControlChange.RecordImport imported -> state.recordImport(imported);
       case ControlChange.ActivateFormat(int version) -> state.activateFormat(version);
       case ControlChange.RecordDataLoss(long timeMillis) -> state.recordDataLoss(timeMillis);
+      case ControlChange.RepublishSettings _ -> state.republishSettings();
       case ControlChange.AdoptSettings adopt -> adoptSettings(adopt);
       case ControlChange.UpdateNodes update -> {
         update.removedNames().forEach(nodes::remove);
@@ -223,13 +224,17 @@ public final class ControlStateMachine implements StateMachine {
   @Override
   public Leader startLeader(ReplicatedLog log) {
     leader = new ControlLeader(this, log, routerFactory.get(), shardCount);
-    leader.start(isDataLossAccepted.getAsBoolean());
+    leader.start();
     return leader;
   }
 
   @Override
   public void close() {
     view.close();
+  }
+
+  boolean isDataLossAccepted() {
+    return isDataLossAccepted.getAsBoolean();
   }
 
   void detachLeader() {

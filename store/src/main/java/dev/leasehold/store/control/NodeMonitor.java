@@ -25,6 +25,9 @@ final class NodeMonitor {
   /** Workers have no data, and an autoscaled fleet does not reuse their names. */
   private static final Duration WORKER_RETENTION = Duration.ofHours(1);
 
+  /** Outlasts the failover of a dead worker's objects. */
+  private static final Duration RELEASE_RETENTION = Duration.ofMinutes(1);
+
   private record Report(
       ControlRequest.Heartbeat heartbeat, ClientSession session, long timeNanos) {}
 
@@ -33,6 +36,10 @@ final class NodeMonitor {
   private final Map<String, NodeInfo> registry;
   private final Set<ClientSession> openSessions;
   private final Map<String, Report> reports = new TreeMap<>();
+
+  /** By release number, the time of the latest heartbeat that listed it. */
+  private final Map<Integer, Long> releaseReportNanos = new TreeMap<>();
+
   private final long startNanos;
 
   NodeMonitor(
@@ -46,6 +53,16 @@ final class NodeMonitor {
 
   void recordHeartbeat(ControlRequest.Heartbeat heartbeat, ClientSession session) {
     reports.put(heartbeat.node().name(), new Report(heartbeat, session, loop.getNanoTime()));
+    heartbeat
+        .loadedReleases()
+        .forEach(number -> releaseReportNanos.put(number, loop.getNanoTime()));
+  }
+
+  ControlResponse.LoadedReleases listLoadedReleases() {
+    releaseReportNanos
+        .values()
+        .removeIf(timeNanos -> loop.getNanoTime() - timeNanos > RELEASE_RETENTION.toNanos());
+    return new ControlResponse.LoadedReleases(List.copyOf(releaseReportNanos.keySet()));
   }
 
   ControlResponse.Nodes listNodes() {

@@ -42,6 +42,8 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the control group, its client and real shards on three simulated store nodes. */
 class ControlGroupTest {
@@ -54,6 +56,7 @@ class ControlGroupTest {
       new SimulatedNetwork(scheduler, random, 2 * Scheduler.MILLISECOND);
   private final Map<Integer, SimulatedGroup> groups = new TreeMap<>();
   private final Map<String, SimulatedProcess> processes = new TreeMap<>();
+  private final Map<String, List<Integer>> loadedReleases = new TreeMap<>();
   private ControlClient client;
   private boolean isDataLossAccepted;
 
@@ -124,6 +127,26 @@ class ControlGroupTest {
   }
 
   @Test
+  void workerHasTheReleasesOfOtherWorkersWhileEveryReplicaIsDown() {
+    for (int number = 1; number <= 12; number++) {
+      awaitResult(client.applyChange(createAddition("orc", number)));
+      awaitResult(client.applyChange(new ControlChange.ActivateRelease(number)));
+    }
+    loadedReleases.put("worker-1", List.of(1, 12));
+    startWorker("worker-1");
+    ControlClient successor = startWorker("worker-2");
+    scheduler.runFor(3 * Scheduler.SECOND);
+    IntStream.rangeClosed(2, 12).forEach(number -> awaitResult(successor.fetchRelease(number)));
+    killProcess("worker-1");
+    STORES.forEach(this::killProcess);
+
+    CompletableFuture<Release> release = successor.fetchRelease(1);
+    scheduler.runFor(10 * Scheduler.SECOND);
+    assertThat(release).isCompleted();
+    assertThat(release.join().sources()).containsEntry("scripts/orc.js", "// version 1");
+  }
+
+  @Test
   void continuesFromTheSettingsOfAShardAfterLosingEntries() {
     awaitResult(client.applyChange(createAddition("orc", 1)));
     awaitResult(client.applyChange(new ControlChange.ActivateRelease(1)));
@@ -151,6 +174,44 @@ class ControlGroupTest {
         .containsEntry("scripts/orc.js", "// version 1");
     assertThat(awaitResult(client.applyChange(createAddition("orc", 2))))
         .isEqualTo(new ControlResponse.ReleaseAdded(4));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void adoptsTheNewestSettingsOfShardsThatAreOneVersionApart(int newerShardId) {
+    awaitResult(client.applyChange(new ControlChange.SetMethodDisabled("orc.run", true)));
+    var older = new WorldSettings(50, 0, false, List.of("orc.hit"));
+    sendShardRequest(1 - newerShardId, new ShardRequest.SetSettings(older));
+    sendShardRequest(newerShardId, new ShardRequest.SetSettings(older.withTicksPaused(true, 1)));
+    groups.get(newerShardId).deposeLeader(2 * Scheduler.SECOND);
+    groups.get(Frame.CONTROL_GROUP_ID).deposeLeader(100 * Scheduler.MILLISECOND);
+    scheduler.runFor(10 * Scheduler.SECOND);
+
+    WorldSettings settings = awaitResult(client.fetchConfiguration()).settings();
+    assertThat(settings.ticksPaused()).isTrue();
+    assertThat(List.of(0, 1)).map(this::getShardSettings).containsOnly(settings);
+  }
+
+  @Test
+  void groupsThatKeepTheirLeadersLearnOfAnAcceptedDataLoss() {
+    awaitResult(client.applyChange(new ControlChange.SetMethodDisabled("orc.run", true)));
+    isDataLossAccepted = true;
+    scheduler.runFor(3 * Scheduler.SECOND);
+    WorldSettings settings = awaitResult(client.fetchConfiguration()).settings();
+    assertThat(settings.eventNumberOffset()).isPositive();
+
+    scheduler.runFor(3 * Scheduler.SECOND);
+    assertThat(List.of(0, 1)).map(this::getShardSettings).containsOnly(settings);
+  }
+
+  private WorldSettings getShardSettings(int shardId) {
+    return ((ShardResponse.Status) sendShardRequest(shardId, new ShardRequest.GetStatus()))
+        .settings();
+  }
+
+  private ShardResponse sendShardRequest(int shardId, ShardRequest request) {
+    return awaitResult(
+        client.getRouter().sendShardRequest(shardId, request, Duration.ofSeconds(20)));
   }
 
   @Test
@@ -435,6 +496,11 @@ class ControlGroupTest {
           public NodeInfo getInfo() {
             return new NodeInfo(
                 name, role, "", 1, address, null, null, List.of(), FormatVersions.LATEST_VERSION);
+          }
+
+          @Override
+          public List<Integer> listLoadedReleases() {
+            return loadedReleases.getOrDefault(name, List.of());
           }
 
           @Override

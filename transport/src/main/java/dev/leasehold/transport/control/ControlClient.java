@@ -7,7 +7,9 @@ import dev.leasehold.protocol.control.ControlChange;
 import dev.leasehold.protocol.control.ControlRequest;
 import dev.leasehold.protocol.control.ControlResponse;
 import dev.leasehold.protocol.control.NodeCommand;
+import dev.leasehold.protocol.control.NodeInfo;
 import dev.leasehold.protocol.control.NodeResult;
+import dev.leasehold.protocol.control.NodeRole;
 import dev.leasehold.protocol.release.Release;
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.protocol.shard.LinkMessage;
@@ -51,6 +53,10 @@ public final class ControlClient implements AutoCloseable {
   private final List<Consumer<ClusterConfiguration>> listeners = new ArrayList<>();
   private final Map<Integer, CompletableFuture<Release>> releases = new ConcurrentHashMap<>();
   private volatile ClusterConfiguration configuration = ClusterConfiguration.INITIAL;
+
+  /** Those of all workers, whose objects can fail over while the control group is down. */
+  private volatile List<Integer> retainedReleases = List.of();
+
   private volatile int shardCount;
   private volatile boolean isClosed;
   private @Nullable NodeAgent agent;
@@ -111,8 +117,14 @@ public final class ControlClient implements AutoCloseable {
 
   /** Returns a release. Concurrent and repeated calls share one request, unless it has failed. */
   public CompletableFuture<Release> fetchRelease(int number) {
-    if (releases.size() > CACHED_RELEASE_COUNT) {
-      releases.keySet().stream().min(Comparator.naturalOrder()).ifPresent(releases::remove);
+    List<Integer> retained = retainedReleases;
+    if (!releases.containsKey(number)) {
+      releases.entrySet().stream()
+          .filter(entry -> entry.getValue().isDone() && !retained.contains(entry.getKey()))
+          .map(Map.Entry::getKey)
+          .sorted(Comparator.reverseOrder())
+          .skip(CACHED_RELEASE_COUNT)
+          .forEach(releases::remove);
     }
     return releases
         .compute(
@@ -212,12 +224,18 @@ public final class ControlClient implements AutoCloseable {
 
   private void sendHeartbeat() {
     if (agent != null) {
+      NodeInfo info = agent.getInfo();
       sendRequest(
-              new ControlRequest.Heartbeat(agent.getInfo(), agent.sampleStatistics()),
-              ControlResponse.class,
+              new ControlRequest.Heartbeat(
+                  info, agent.sampleStatistics(), agent.listLoadedReleases()),
+              ControlResponse.LoadedReleases.class,
               HEARTBEAT_INTERVAL)
           .whenComplete(
-              (_, failure) -> {
+              (loaded, failure) -> {
+                if (failure == null && info.role() == NodeRole.WORKER) {
+                  retainedReleases = loaded.numbers();
+                  loaded.numbers().forEach(this::fetchRelease);
+                }
                 missedHeartbeatCount = failure == null ? 0 : missedHeartbeatCount + 1;
                 if (missedHeartbeatCount > MAX_MISSED_HEARTBEATS) {
                   readThroughShard();

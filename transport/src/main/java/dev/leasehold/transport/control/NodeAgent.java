@@ -4,6 +4,7 @@ import dev.leasehold.protocol.control.NodeCommand;
 import dev.leasehold.protocol.control.NodeInfo;
 import dev.leasehold.protocol.control.NodeResult;
 import dev.leasehold.protocol.control.NodeStatistics;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -11,6 +12,11 @@ import java.util.concurrent.CompletableFuture;
  */
 public interface NodeAgent {
   NodeInfo getInfo();
+
+  /** Lists the releases that this process's objects may need after a failover. */
+  default List<Integer> listLoadedReleases() {
+    return List.of();
+  }
 
   /** Returns the load since the previous call. */
   NodeStatistics sampleStatistics();

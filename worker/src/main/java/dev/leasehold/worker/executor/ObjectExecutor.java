@@ -171,6 +171,11 @@ public final class ObjectExecutor implements AutoCloseable {
     return CompletableFuture.completedFuture(number).thenComposeAsync(releases::loadRelease, loop);
   }
 
+  /** Callable from any thread. */
+  public List<Integer> listLoadedReleases() {
+    return releases.listLoadedNumbers();
+  }
+
   /** Stops taking objects and deactivates all, paced. Completes when that is committed. */
   public CompletableFuture<?> drain() {
     loop.execute(

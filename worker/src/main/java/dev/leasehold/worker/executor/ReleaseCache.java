@@ -36,6 +36,10 @@ final class ReleaseCache {
   private final TurnClock clock;
   private final Scheduler scheduler;
   private final NavigableMap<Integer, Entry> entries = new TreeMap<>();
+
+  /** The keys of {@link #entries}, for other threads. */
+  private volatile List<Integer> loadedNumbers = List.of();
+
   private final Map<Integer, CompletableFuture<?>> pendingLoads = new HashMap<>();
   private final Set<Activation> waitingActivations = new LinkedHashSet<>();
   private final Map<ShardRegistration, Runnable> waitingRegistrations = new LinkedHashMap<>();
@@ -52,6 +56,11 @@ final class ReleaseCache {
   /** Callable from any thread. */
   int getActiveNumber() {
     return activeNumber;
+  }
+
+  /** Callable from any thread. */
+  List<Integer> listLoadedNumbers() {
+    return loadedNumbers;
   }
 
   void activateRelease(int number) {
@@ -200,6 +209,7 @@ final class ReleaseCache {
         requireNonNull(entries.remove(number)).scripts().close();
       }
     }
+    loadedNumbers = List.copyOf(entries.keySet());
   }
 
   private void addEntry(int number, LoadedRelease scripts) {
@@ -208,6 +218,7 @@ final class ReleaseCache {
       types.put(type.name(), new TypeBinding(scripts, type));
     }
     entries.put(number, new Entry(scripts, types));
+    loadedNumbers = List.copyOf(entries.keySet());
   }
 
   private void finishLoad(int number) {
