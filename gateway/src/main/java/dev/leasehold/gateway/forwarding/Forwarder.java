@@ -1,6 +1,7 @@
 package dev.leasehold.gateway.forwarding;
 
 import dev.leasehold.gateway.ApiException;
+import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ObjectRequest;
@@ -76,9 +77,18 @@ public final class Forwarder implements Link.Listener {
     if (view.getVersion() <= world.getVersion()) {
       return;
     }
+    boolean isRenumbered = view.getEventNumberOffset() > world.getEventNumberOffset();
     world = view;
     shardCalls.forEach(ShardCalls::sendWaitingCalls);
     for (ShardSubscriptions shard : shardSubscriptions) {
+      if (isRenumbered) {
+        // Events that they got under the old numbers would be replayed when they resume.
+        var failure =
+            new ObjectReply.Failure(
+                ErrorCode.UNAVAILABLE,
+                "event numbers were raised by an import or a recovery; subscribe again");
+        shard.listSubscriptions().forEach(subscription -> subscription.fail(failure));
+      }
       shard.listSubscriptions().forEach(this::enforceAccess);
     }
   }

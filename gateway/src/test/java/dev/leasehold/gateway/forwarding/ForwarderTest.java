@@ -451,6 +451,17 @@ class ForwarderTest {
   }
 
   @Test
+  void sendsNoEventUnderAnOutdatedNumberOffset() {
+    RecordingSubscriber subscriber = subscribe(3);
+    answerSubscription(3);
+
+    forwarder.updateWorld(TestWorlds.createRestoredWorld(2, 1000));
+    publishEvent(4);
+
+    assertThat(subscriber.log).containsExactly("after 3", "unavailable");
+  }
+
+  @Test
   void reusesNoEventNumberAfterRestore() {
     forwarder.updateWorld(TestWorlds.createRestoredWorld(2, 1000));
     RecordingSubscriber earlier = subscribe(8);
