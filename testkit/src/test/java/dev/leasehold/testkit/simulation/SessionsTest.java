@@ -6,6 +6,9 @@ import dev.leasehold.gateway.forwarding.SessionRegistry;
 import dev.leasehold.gateway.forwarding.Subscription;
 import dev.leasehold.protocol.auth.Role;
 import dev.leasehold.protocol.object.ObjectReply;
+import dev.leasehold.protocol.shard.ImportPhase;
+import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.protocol.shard.ShardResponse;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -42,6 +45,19 @@ class SessionsTest extends SessionTestBase {
           queries: { getHooks: (ctx) => ctx.state.hooks.join("") },
         });
         """);
+  }
+
+  @Test
+  void existingPlayerConnectsWhileAnImportChecksItsFile() {
+    callMethod("box/ann", "say", "{'text':'created'}");
+    cluster.sendRequest(0, new ShardRequest.SetImportPhase(1, ImportPhase.RESERVING));
+
+    attach("worker-0", "box/ann", "phone");
+
+    assertThat(getHooks("box/ann")).isEqualTo("'+0'");
+    assertThat(cluster.sendRequest(0, new ShardRequest.RenewImportPhase(1)))
+        .as("the phase has not expired")
+        .isInstanceOf(ShardResponse.Done.class);
   }
 
   @Test

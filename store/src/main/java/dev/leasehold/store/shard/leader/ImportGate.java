@@ -1,6 +1,8 @@
 package dev.leasehold.store.shard.leader;
 
 import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.release.RuntimeTypes;
 import dev.leasehold.protocol.shard.ImportPhase;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.ShardResponse;
@@ -55,7 +57,7 @@ final class ImportGate {
       return false;
     }
     boolean isDelayed =
-        object.isImportable()
+        mayHaveLine(object)
             ? phases.containsValue(ImportPhase.RESERVING)
             : (object.getRelease() == 0 && !hasInput && !object.hasAnyFlag(ObjectFlags.OPEN_WORK));
     if (isDelayed) {
@@ -67,7 +69,7 @@ final class ImportGate {
   /** Returns whether an unfinished import may still create {@code object}. */
   boolean mayBeImported(StoredObject object) {
     return object.hasAnyFlag(ObjectFlags.IMPORT_RESERVED)
-        || (object.isImportable() && phases.containsValue(ImportPhase.RESERVING));
+        || (mayHaveLine(object) && phases.containsValue(ImportPhase.RESERVING));
   }
 
   void setPhase(long importId, ImportPhase phase, Consumer<ShardResponse> callback) {
@@ -123,7 +125,7 @@ final class ImportGate {
   private void revokeAbsentObjects() {
     for (Registration registration : state.registrations.values()) {
       for (StoredObject object : registration.objects) {
-        if (object.isImportable()) {
+        if (mayHaveLine(object)) {
           proposer.propose(new Command.Revoke(object.id, object.getEpoch()));
         }
       }
@@ -140,5 +142,11 @@ final class ImportGate {
         state.objects.evictIfUnused(object);
       }
     }
+  }
+
+  /** A running gateway creates its objects under random IDs, which no file can have. */
+  private static boolean mayHaveLine(StoredObject object) {
+    return object.isImportable()
+        && !ObjectIds.getType(object.id).equals(RuntimeTypes.GATEWAY.name());
   }
 }
