@@ -8,9 +8,9 @@
 
 **Fix.** New handler IDs start at the shard's event number offset, which every recovery raises to the time in microseconds.
 
-**Cost.** After a restore or recovery, a handler ID takes 8 bytes in logs and messages.
+A handler that survives, and loses only its later steps, repeats them under its own ID, and still got the response to a lost call. Its first step under a higher
+offset now logs that offset as the generation of its further operations. A call carries its generation, and a response with another one is dropped.
 
-**Open.** A handler that survives, and loses only its later steps, repeats them under its own ID. If it then makes a different call, it can
-get the response to the lost one.
+**Cost.** After a restore or recovery, a handler ID takes 8 bytes in logs and messages. A handler that outlives it adds as many to each call.
 
-**Test.** `AcceptedDataLossTest.newHandlerDoesNotGetTheResponseToALostOne`.
+**Tests.** `AcceptedDataLossTest.newHandlerDoesNotGetTheResponseToALostOne` and `survivingHandlerDoesNotGetTheResponseToItsLostStep`.

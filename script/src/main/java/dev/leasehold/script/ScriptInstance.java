@@ -171,6 +171,13 @@ public interface ScriptInstance {
   void undoPreviews();
 
   /**
+   * Returns the {@link StoreConstraints#getMinHandlerId} under which an operation began, or 0 if
+   * its handler began under the same. A handler that repeats lost steps reuses operation indexes,
+   * but in another generation.
+   */
+  long getGeneration(long handlerId, int operationIndex);
+
+  /**
    * Fulfills an operation's promise and runs the handler's next step.
    *
    * @param result UTF-8 JSON. For an exchange it is {@code {exchangeId, moves, transfers}}, and

@@ -12,6 +12,7 @@ import dev.leasehold.script.replay.LogEntry;
 import dev.leasehold.script.replay.Observation;
 import dev.leasehold.script.replay.StepInput;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +49,9 @@ final class Handler {
   /** See {@link Observation.Rejections}. */
   String rejectionMessages = "";
 
+  /** Oldest first; empty unless the handler has outlived a restore or recovery. */
+  private List<Observation.Generation> generations = List.of();
+
   Handler(int releaseNumber, Invocation invocation) {
     this.releaseNumber = releaseNumber;
     this.invocation = invocation;
@@ -65,12 +69,24 @@ final class Handler {
       if (observation instanceof Observation.Rejections rejections) {
         rejectionMessages = rejections.messages();
         replayBytes += rejectionMessages.length();
+      } else if (observation instanceof Observation.Generation generation) {
+        generations = Stream.concat(generations.stream(), Stream.of(generation)).toList();
       }
       replayBytes +=
           observation instanceof Observation.Ids ids
               ? ids.values().stream().mapToLong(String::length).sum()
               : Long.BYTES;
     }
+  }
+
+  /** See {@link dev.leasehold.script.ScriptInstance#getGeneration}. */
+  long getGeneration(int operationIndex) {
+    for (int index = generations.size() - 1; index >= 0; index--) {
+      if (generations.get(index).firstOperationIndex() <= operationIndex) {
+        return generations.get(index).value();
+      }
+    }
+    return 0;
   }
 
   /** Returns the approximate length of the handler's log entries. */

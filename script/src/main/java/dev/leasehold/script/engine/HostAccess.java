@@ -10,6 +10,7 @@ import dev.leasehold.script.replay.Observation;
 import dev.leasehold.script.state.AmountVisitor;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -113,6 +114,16 @@ final class HostAccess {
     } else if (observations.getLast() instanceof Observation.Checksum logged) {
       hasChecksumMismatch =
           logged.layout() == checksum.layout() && logged.value() != checksum.value();
+    }
+  }
+
+  /** Adds {@code observation} after the step has run. A checksum stays the last one. */
+  void appendObservation(Observation observation) {
+    int index = observations.size() - 1;
+    boolean hasChecksum = index >= 0 && observations.get(index) instanceof Observation.Checksum;
+    recordObservation(observation);
+    if (hasChecksum) {
+      Collections.swap(observations, index, index + 1);
     }
   }
 

@@ -19,6 +19,7 @@ import dev.leasehold.script.StepResult;
 import dev.leasehold.script.StoreConstraints;
 import dev.leasehold.script.SuspendedHandler;
 import dev.leasehold.script.replay.LogEntry;
+import dev.leasehold.script.replay.Observation;
 import dev.leasehold.script.replay.StepInput;
 import dev.leasehold.script.state.InvalidValueException;
 import dev.leasehold.script.state.StateJsonReader;
@@ -580,6 +581,11 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
         addHandler(handler, suspension);
         appendEntry(step.continuation, suspension);
       }
+      long generation = storeConstraints.getMinHandlerId();
+      if (generation > Math.max(handler.id, handler.getGeneration(step.firstOperationIndex))) {
+        step.hostAccess.appendObservation(
+            new Observation.Generation(step.firstOperationIndex, generation));
+      }
       var entry =
           new LogEntry.HandlerStep(
               handler.id,
@@ -768,6 +774,12 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
   public byte @Nullable [] getAttachment(long handlerId) {
     Handler handler = findAnyHandler(handlerId);
     return handler == null ? null : handler.attachment;
+  }
+
+  @Override
+  public long getGeneration(long handlerId, int operationIndex) {
+    Handler handler = findAnyHandler(handlerId);
+    return handler == null ? 0 : handler.getGeneration(operationIndex);
   }
 
   @Override

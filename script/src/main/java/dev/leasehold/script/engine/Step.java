@@ -85,7 +85,7 @@ final class Step implements StepTrace.Observer {
 
   private final StateTree tree;
   private final Transaction transaction;
-  private final int firstOperationIndex;
+  final int firstOperationIndex;
   private final long startAllocatedBytes;
 
   /** Names the running code if it may neither change the state nor have effects. */

@@ -56,6 +56,7 @@ public final class LogEntryCodec {
   private static final int INVALID_ARGUMENT = 2;
   private static final int CHECKSUM = 3;
   private static final int REJECTIONS = 4;
+  private static final int GENERATION = 5;
 
   private LogEntryCodec() {}
 
@@ -336,6 +337,9 @@ public final class LogEntryCodec {
     } else if (observation instanceof Observation.Rejections rejections) {
       output.writeByte(REJECTIONS);
       output.writeString(rejections.messages());
+    } else if (observation instanceof Observation.Generation generation) {
+      writeHeader(output, GENERATION, generation.firstOperationIndex());
+      output.writeLong(generation.value());
     } else if (observation instanceof Observation.Ids ids) {
       writeHeader(output, IDS, ids.values().size());
       ids.values().forEach(output::writeString);
@@ -357,6 +361,7 @@ public final class LogEntryCodec {
                     Stream.generate(input::readString).limit(input.readLength()).toList());
             case CHECKSUM -> new Observation.Checksum(input.readInt(), input.readInt());
             case REJECTIONS -> new Observation.Rejections(input.readString());
+            case GENERATION -> new Observation.Generation(input.readInt(), input.readLong());
             case INVALID_ARGUMENT -> new Observation.InvalidArgument(input.readString());
             default -> throw new DecodingException("Unknown observation type " + type);
           };

@@ -19,6 +19,12 @@ public sealed interface Observation {
    */
   record Rejections(String messages) implements Observation {}
 
+  /**
+   * Sets the generation of the handler's operations from {@code firstOperationIndex} on. Replay
+   * does not read it.
+   */
+  record Generation(int firstOperationIndex, long value) implements Observation {}
+
   /** The host refused the script's arguments. */
   record InvalidArgument(String message) implements Observation {}
 }

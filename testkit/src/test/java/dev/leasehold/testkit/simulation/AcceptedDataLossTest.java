@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One shard continues from an older log than the other, as after {@code node recover}. */
 class AcceptedDataLossTest extends ScriptedClusterTestBase {
@@ -103,18 +103,20 @@ class AcceptedDataLossTest extends ScriptedClusterTestBase {
     assertThat(callMethod(SENDER, "listReceived", "{}")).isEqualTo("['new']");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A handler that repeats a lost step can get the response to the lost call",
-      withExceptions = AssertionError.class)
-  void survivingHandlerDoesNotGetTheResponseToItsLostStep() {
-
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void survivingHandlerDoesNotGetTheResponseToItsLostStep(boolean isReloaded) {
     submitCall(SENDER, "askAfterSleep", "'" + RECEIVER + "'");
     cluster.runFor(Duration.ofMillis(500));
     var survivor = new SimulatedBackup(cluster).takeBackup().getFirst();
     cluster.runFor(Duration.ofSeconds(5));
     recoverShard(0, survivor);
-    cluster.runFor(Duration.ofSeconds(15));
+    cluster.runFor(Duration.ofSeconds(1));
+    if (isReloaded) {
+      // The call of the repeated step stays valid under a later offset.
+      cluster = cluster.restoreBackup(new SimulatedBackup(cluster).takeBackup());
+    }
+    cluster.runFor(Duration.ofSeconds(14));
     assertThat(callMethod(SENDER, "listReceived", "{}")).isEqualTo("[true]");
   }
 

@@ -218,7 +218,10 @@ final class ScriptBridge implements ScriptHost {
         new ObjectMessage.Request(
             method,
             arguments,
-            new OperationId(handlerId, operationIndex),
+            new OperationId(
+                handlerId,
+                operationIndex,
+                turn.getActivation().getScript().getGeneration(handlerId, operationIndex)),
             queryOnly,
             releaseNumber,
             handler.chain().extendByCall(releaseNumber));

@@ -505,6 +505,10 @@ final class TurnRunner {
             request.chain(),
             replyAddress);
       }
+      case ObjectMessage.Result response
+          when isUndone(activation, sender, response.operation()) -> {}
+      case ObjectMessage.Rejection response
+          when isUndone(activation, sender, response.operation()) -> {}
       case ObjectMessage.Result _, ObjectMessage.Rejection _ when activation.isLocked() ->
           exchangeHost.postponeResponse(message);
       case ObjectMessage.Result response ->
@@ -523,6 +527,16 @@ final class TurnRunner {
         }
       }
     }
+  }
+
+  /**
+   * Returns whether a recovery has undone the step that began {@code operation}. An object's
+   * messages to itself are undone with their steps.
+   */
+  private static boolean isUndone(Activation activation, String sender, OperationId operation) {
+    return operation.generation()
+            != activation.getScript().getGeneration(operation.handlerId(), operation.index())
+        && !sender.equals(activation.objectId);
   }
 
   private void runQueryMessage(Activation activation, Input.FromQuery input) {
