@@ -150,7 +150,16 @@ final class CleanupFilter extends CleanupRecorder {
             && !(effect.isExchange() && hasOtherLocals))) {
       return;
     }
-    step.withholdEffect(effectIndex, operationIndex);
+    Continuation.Operation operation = step.continuation.findOperation(operationIndex);
+    if (limits.hasElementChanges
+        && effect.beginsOperation()
+        && operation != null
+        && operation.isSleep) {
+      // A sleep refunds nothing, but the code that follows it must be filtered.
+      hasOtherLocals = true;
+    } else {
+      step.withholdEffect(effectIndex, operationIndex);
+    }
   }
 
   /** Returns the writes, by element for each array whose elements have kept their indexes. */
@@ -196,8 +205,10 @@ final class CleanupFilter extends CleanupRecorder {
       // The failed code may have replaced the container with one that had no ID yet.
       allowed = limits.getChanges(hashLocation(0, key));
     }
+    // A withheld call does not end the turn, so failed code that has run again is not undone.
     boolean hasFinalValue =
         write.elements.isEmpty()
+            && !(limits.hasElementChanges && step.withheldOperation != null)
             && limits.getChanges(hashFinalLocation(location)).stream()
                 .anyMatch(change -> change.value() == hashValue(write.value));
     if (hasFinalValue) {

@@ -381,6 +381,18 @@ class RefundTest {
   }
 
   @Test
+  void withholdsNoSleepAfterUndoneTurn() {
+    TestObject object = runCase("refuseTwiceAfterSleeps", "balance");
+    assertThat(object.getState()).doesNotContain("isUnlocked");
+    assertThat(object.unhandledFailures).isEmpty();
+  }
+
+  @Test
+  void savesNoRefusedChangeAfterWithheldCall() {
+    assertThat(runCase("refuseTwiceAfterCalls", "balance").getState()).doesNotContain("isUnlocked");
+  }
+
+  @Test
   void savesCurrentTimeAfterUndoneTurn() {
     assertThat(runCase("assignTimeAfterRefusal", "property").unhandledFailures).isEmpty();
   }

@@ -120,6 +120,21 @@ async function runWithFailingUnlock(ctx, unlock) {
     rethrowError(new Error("closing"));
   }
 }
+/** Makes a refused attempt beside a branch that ends during its `finally`, and then another. */
+async function refuseTwice(ctx, pause) {
+  async function tryUnlock() {
+    try {
+      await pause(ctx);
+      ctx.state.isUnlocked = true;
+      refuse("no");
+    } finally {
+      await pause(ctx);
+    }
+  }
+  await wait(ctx);
+  await Promise.all([tryUnlock().catch(() => {}), sleep(ctx)]);
+  await tryUnlock().catch(() => {});
+}
 const invalidateState = (ctx) => void (ctx.state.invalid = NaN);
 
 async function* listAmounts(ctx) {
@@ -707,6 +722,8 @@ const CASES = {
   async refuseInIteratorReturn(ctx, add) {
     for await (const value of createIterable(ctx, () => claimAndRefuse(ctx, add))) if (value) break;
   },
+  refuseTwiceAfterSleeps: (ctx) => refuseTwice(ctx, sleep),
+  refuseTwiceAfterCalls: (ctx) => refuseTwice(ctx, wait),
   unlockAndThrowInFinally: (ctx) => runWithFailingUnlock(ctx, () => (ctx.state.isBusy = false)),
   deleteLockAndThrowInFinally: (ctx) => runWithFailingUnlock(ctx, () => delete ctx.state.isBusy),
   unlockAndThrowUnderCounter: (ctx) => runCounted(ctx, () => CASES.unlockAndThrowInFinally(ctx)),
