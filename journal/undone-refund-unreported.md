@@ -15,6 +15,8 @@ would run a `catch` that can also enclose a delivery which has succeeded.
 
 **Still open.** A partial refund, and a credit before a refusal, stay unreported. `burn(30); await x; mint(20); refuse()` is also a correct program that refuses a prize, and
 `mint(await call()); refuse()` is correct if the call only reads. Reporting them would let a player cause a dead letter with each refused call.
+Knowing that the callee has changed its state would not help: `await reserve(); attempts += 1; refuse()` has the same writes as a credit, whenever the response contains a 1.
+`refuseAfterFeeAndPrize` and `refuseAfterReadingAmount` are those correct programs; no rule passes both them and the expected failure.
 
 **Tests.** `RefundTest`: `reportsUndoneRefundOutsideCleanup`, the cases from `refundOutsideCleanup` to `refuseBesideDeliveryInFinally`, and the expected failure `reportsCreditThatRefusalUndoes`.
 
