@@ -49,6 +49,19 @@ final class HookChecker {
     return host.hasHook(Hook.CAN_GIVE) || host.hasHook(Hook.CAN_RECEIVE);
   }
 
+  /**
+   * Returns whether a check of {@code request} would now spend its CPU limit on provisional runs of
+   * earlier exchanges' hooks. The first run does not count toward that limit.
+   */
+  static boolean shouldAwaitPendingHooks(
+      ExchangeHost host, ExchangeState state, ExchangeMessage.Reserve request) {
+    return state.getPendingHooks().size() > 1
+        && changesLedger(request)
+        && hasCheckingHook(host)
+        && host.canRunScript()
+        && state.getLock() == null;
+  }
+
   Status checkRequest(ExchangeState state) {
     int savepoint = ledger.getSavepoint();
     int scriptReadCount = ledger.getScriptReadCount();

@@ -348,6 +348,12 @@ final class Initiator {
             ownPins);
     ExchangeId priorityId =
         exchange.request.kind() == Kind.PLAN ? state.findPriorityExchange(exchange.getId()) : null;
+    if (priorityId == null && HookChecker.shouldAwaitPendingHooks(host, state, ownRequest)) {
+      // Pending hooks run before a waiter that has no blocker.
+      state.recordChange(new ExchangeChange.AddWaiter(ownRequest, /* isQueued= */ true, null));
+      state.recordChange(new SetPhase(exchange.getSequence(), Phase.BLOCKED, 0));
+      return;
+    }
     switch (priorityId != null
         ? new Blocked(priorityId)
         : participant.evaluateRequest(ownRequest)) {

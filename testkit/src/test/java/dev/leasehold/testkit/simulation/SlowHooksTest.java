@@ -10,6 +10,7 @@ import dev.leasehold.worker.executor.ExecutorLimits;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -99,6 +100,56 @@ class SlowHooksTest {
           .isInstanceOfSatisfying(
               ObjectReply.Failure.class,
               failure -> assertThat(failure.message()).contains("hooks for one exchange"));
+    }
+  }
+
+  @Test
+  void pendingHooksOfAnEarlierExchangeDoNotRunProvisionally() {
+    Map<String, String> sources =
+        Map.of(
+            "leasehold.json",
+            "{\"mutableModules\": [\"scripts/lib/counter.js\"]}",
+            "scripts/lib/counter.js",
+            "export const counter = { runCount: 0 };",
+            "scripts/box.js",
+            """
+            import { defineObject } from "leasehold";
+            import { counter } from "./lib/counter.js";
+            export default defineObject({
+              init: () => ({ givenCount: 0 }),
+              canReceive: (ctx) => ctx.state.givenCount === 100,
+              onGiven(ctx) {
+                counter.runCount++;
+                if (ctx.state.givenCount++ === 0) ctx.setTimer("craft", 0, "craft");
+              },
+              methods: {
+                async pay(ctx) {
+                  ctx.balances.mint("gold", 100);
+                  const transfer = { currency: "gold", amount: 1, from: ctx.id, to: "bank/a" };
+                  await ctx.exchange(() => ({ transfers: Array(100).fill(transfer) }));
+                },
+                craft: (ctx) => ctx.create("bank/item", {}, { holder: ctx.id }),
+                getCounts: (ctx) => [counter.runCount, ctx.inventory.size],
+              },
+            });
+            """,
+            "scripts/bank.js",
+            """
+            import { defineObject } from "leasehold";
+            export default defineObject({ methods: { touch() {} } });
+            """);
+    try (var world = new SimulatedWorld(List.of(sources))) {
+      var cluster =
+          new SimulatedCluster(
+              1, world, new SimulatedCluster.Options(3, 1, 1, 500_000, ExecutorLimits.DEFAULT));
+      cluster.waitFor(cluster.submitCall("bank/a", "touch", "{}"));
+      cluster.workers.get("worker-0").executorThread.setTurnCostNanos(Scheduler.MILLISECOND);
+      cluster.waitFor(cluster.submitCall("box/a", "pay", "{}"));
+      cluster.waitUntilIdle();
+
+      var counts = (ObjectReply.Success) cluster.waitFor(cluster.submitCall("box/a", "getCounts", "{}"));
+      // Provisional runs would count toward the creation's CPU limit.
+      assertThat(counts.result()).asString().isEqualTo("[100,1]");
     }
   }
 
