@@ -134,6 +134,16 @@ test("runs ticks and distant timers at their time", async (context) => {
   assert.ok(Math.abs((await world.call("box/1", "roll")).result[1] - world.timeMs) < 20);
 });
 
+test("runs an imported timer while it skips ticks", async (context) => {
+  const world = await startWorld(context);
+  const dueTimeMs = world.timeMs + 60_000;
+  const timers = [{ name: "alarm", dueTimeMs, method: "recordTime", args: {} }];
+  await world.importObjects([{ id: "box/1", state: {}, timers }]);
+  await world.advanceTime(600_000, { skipTicks: true });
+  const latenessMs = (await world.inspect("box/1")).state.firedAtMs - dueTimeMs;
+  assert.ok(latenessMs >= 0 && latenessMs < 1000, `latenessMs is ${latenessMs}`);
+});
+
 test("imports all objects or none", async (context) => {
   const world = await startWorld(context);
   await world.call("box/holder", "add");

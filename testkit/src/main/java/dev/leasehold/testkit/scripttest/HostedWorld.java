@@ -66,7 +66,7 @@ final class HostedWorld implements AutoCloseable {
     releases = new SimulatedWorld(library.createEngine());
     addRelease(options.directory());
     ExecutorLimits limits =
-        ExecutorLimits.DEFAULT.withReloadAtEveryAwait(options.failoverAtEveryAwait());
+        ExecutorLimits.DEFAULT.withReloadAtEveryAwait(options.failoverAtEveryAwait()).withoutPauseOfImportedTimers();
     cluster =
         new SimulatedCluster(
             options.seed(),

@@ -14,6 +14,8 @@ package dev.leasehold.worker.executor;
  * @param reloadsAtEveryAwait gives up an object whenever a handler suspends, and replays the
  *     handler in another context. It finds scripts that a failover would break, but costs an
  *     activation per await, so only {@code createTestWorld} sets it (journal/script-tests.md)
+ * @param pausesImportedTimers whether a pause of ticks holds the timers of imported objects that
+ *     have had no input. Only {@code createTestWorld} clears it, for {@code skipTicks}
  */
 public record ExecutorLimits(
     long idleTimeoutMillis,
@@ -21,7 +23,7 @@ public record ExecutorLimits(
     long maxQueueDelayMillis,
     int maxPopulationGrowth,
     long maxRetainedLogBytes,
-    boolean reloadsAtEveryAwait) {
+    boolean reloadsAtEveryAwait, boolean pausesImportedTimers) {
   public static final ExecutorLimits DEFAULT =
       new ExecutorLimits(30_000, 1_000_000, 5_000, 20_000, 128 << 20);
 
@@ -37,7 +39,7 @@ public record ExecutorLimits(
         maxQueueDelayMillis,
         maxPopulationGrowth,
         maxRetainedLogBytes,
-        false);
+        false, true);
   }
 
   public ExecutorLimits withIdleTimeout(long millis) {
@@ -47,7 +49,7 @@ public record ExecutorLimits(
         maxQueueDelayMillis,
         maxPopulationGrowth,
         maxRetainedLogBytes,
-        reloadsAtEveryAwait);
+        reloadsAtEveryAwait, pausesImportedTimers);
   }
 
   public ExecutorLimits withReloadAtEveryAwait(boolean isEnabled) {
@@ -57,6 +59,10 @@ public record ExecutorLimits(
         maxQueueDelayMillis,
         maxPopulationGrowth,
         maxRetainedLogBytes,
-        isEnabled);
+        isEnabled, pausesImportedTimers);
+  }
+
+  public ExecutorLimits withoutPauseOfImportedTimers() {
+    return new ExecutorLimits(idleTimeoutMillis, maxChainMessageCount, maxQueueDelayMillis, maxPopulationGrowth, maxRetainedLogBytes, reloadsAtEveryAwait, false);
   }
 }

@@ -48,6 +48,7 @@ final class TurnRunner {
   private final ExchangeBridge exchangeHost;
   private final OperatorRequests operatorRequests;
   private final SessionHooks sessions;
+  private final boolean pausesImportedTimers;
 
   TurnRunner(
       ExecutorContext context,
@@ -66,6 +67,7 @@ final class TurnRunner {
     this.logLimit = logLimit;
     this.handlers = handlers;
     metrics = context.metrics();
+    pausesImportedTimers = context.limits().pausesImportedTimers();
     exchangeHost = handlers.getExchangeHost();
     sessions = new SessionHooks(clock, turn, handlers);
     operatorRequests = new OperatorRequests(context.workerName(), handlers);
@@ -706,7 +708,7 @@ final class TurnRunner {
     ObjectTimer timer = activation.acceptsTick() ? findNextTimer(activation) : null;
     // A world that is imported while ticks are paused stays as the file describes it.
     boolean isPaused =
-        activation.isFreshImport() && activation.registration.getSettings().ticksPaused();
+        pausesImportedTimers && activation.isFreshImport() && activation.registration.getSettings().ticksPaused();
     if (timer == null || isPaused) {
       return TimerWheel.NEVER;
     }
