@@ -7,4 +7,7 @@ behind the messages and time out unexecuted. The same calls to another object of
 
 **Cause.** Messages are never rejected. The store stops their roots by the length of an object's queue, which slow turns on many objects reach only after minutes of work.
 
+**Options.** None was built. The executor could stop the root of each late message, but with many roots each has sent its message by then.
+Stopping the method for the whole type would reject its calls on healthy executors too.
+
 **Test.** `TimeShareTest.overloadByChainsOfAnotherExecutorFailsNoOtherMethod` is expected to fail.

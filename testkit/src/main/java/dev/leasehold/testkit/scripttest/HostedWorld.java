@@ -66,7 +66,9 @@ final class HostedWorld implements AutoCloseable {
     releases = new SimulatedWorld(library.createEngine());
     addRelease(options.directory());
     ExecutorLimits limits =
-        ExecutorLimits.DEFAULT.withReloadAtEveryAwait(options.failoverAtEveryAwait()).withoutPauseOfImportedTimers();
+        ExecutorLimits.DEFAULT
+            .withReloadAtEveryAwait(options.failoverAtEveryAwait())
+            .withoutPauseOfImportedTimers();
     cluster =
         new SimulatedCluster(
             options.seed(),

@@ -147,7 +147,8 @@ class SlowHooksTest {
       cluster.waitFor(cluster.submitCall("box/a", "pay", "{}"));
       cluster.waitUntilIdle();
 
-      var counts = (ObjectReply.Success) cluster.waitFor(cluster.submitCall("box/a", "getCounts", "{}"));
+      var counts =
+          (ObjectReply.Success) cluster.waitFor(cluster.submitCall("box/a", "getCounts", "{}"));
       // Provisional runs would count toward the creation's CPU limit.
       assertThat(counts.result()).asString().isEqualTo("[100,1]");
     }

@@ -23,7 +23,8 @@ public record ExecutorLimits(
     long maxQueueDelayMillis,
     int maxPopulationGrowth,
     long maxRetainedLogBytes,
-    boolean reloadsAtEveryAwait, boolean pausesImportedTimers) {
+    boolean reloadsAtEveryAwait,
+    boolean pausesImportedTimers) {
   public static final ExecutorLimits DEFAULT =
       new ExecutorLimits(30_000, 1_000_000, 5_000, 20_000, 128 << 20);
 
@@ -39,7 +40,8 @@ public record ExecutorLimits(
         maxQueueDelayMillis,
         maxPopulationGrowth,
         maxRetainedLogBytes,
-        false, true);
+        false,
+        true);
   }
 
   public ExecutorLimits withIdleTimeout(long millis) {
@@ -49,7 +51,8 @@ public record ExecutorLimits(
         maxQueueDelayMillis,
         maxPopulationGrowth,
         maxRetainedLogBytes,
-        reloadsAtEveryAwait, pausesImportedTimers);
+        reloadsAtEveryAwait,
+        pausesImportedTimers);
   }
 
   public ExecutorLimits withReloadAtEveryAwait(boolean isEnabled) {
@@ -59,10 +62,18 @@ public record ExecutorLimits(
         maxQueueDelayMillis,
         maxPopulationGrowth,
         maxRetainedLogBytes,
-        isEnabled, pausesImportedTimers);
+        isEnabled,
+        pausesImportedTimers);
   }
 
   public ExecutorLimits withoutPauseOfImportedTimers() {
-    return new ExecutorLimits(idleTimeoutMillis, maxChainMessageCount, maxQueueDelayMillis, maxPopulationGrowth, maxRetainedLogBytes, reloadsAtEveryAwait, false);
+    return new ExecutorLimits(
+        idleTimeoutMillis,
+        maxChainMessageCount,
+        maxQueueDelayMillis,
+        maxPopulationGrowth,
+        maxRetainedLogBytes,
+        reloadsAtEveryAwait,
+        false);
   }
 }

@@ -708,7 +708,9 @@ final class TurnRunner {
     ObjectTimer timer = activation.acceptsTick() ? findNextTimer(activation) : null;
     // A world that is imported while ticks are paused stays as the file describes it.
     boolean isPaused =
-        pausesImportedTimers && activation.isFreshImport() && activation.registration.getSettings().ticksPaused();
+        pausesImportedTimers
+            && activation.isFreshImport()
+            && activation.registration.getSettings().ticksPaused();
     if (timer == null || isPaused) {
       return TimerWheel.NEVER;
     }
