@@ -3,6 +3,7 @@ package dev.leasehold.testkit.chaos;
 import dev.leasehold.admin.cluster.LocalCluster;
 import dev.leasehold.testkit.history.History;
 import dev.leasehold.testkit.history.HistoryEvent;
+import dev.leasehold.testkit.history.TestWorld;
 import dev.leasehold.testkit.history.Workload;
 import java.util.List;
 
@@ -20,7 +21,7 @@ final class FinalStates {
           if (checksTickSchedule) {
             Liveness.waitUntil(
                 stop.object() + " is back on its tick schedule",
-                () -> client.isOnTickSchedule(stop.object()));
+                () -> pollTickSchedule(client, stop.object()));
           }
           client.executeOperation(stop);
         });
@@ -32,5 +33,16 @@ final class FinalStates {
         object ->
             recorder.record(new HistoryEvent.FinalState(object, client.inspectObject(object))));
     return new History(recorder.copyEvents());
+  }
+
+  /**
+   * Returns whether a counter is on schedule. Otherwise it first sleeps for half of the shortest
+   * possible catch-up, because frequent queries of many counters take the CPU time of their ticks.
+   */
+  private static boolean pollTickSchedule(RecordingClient client, String counterId)
+      throws InterruptedException {
+    long lateTickCount = client.countLateTicks(counterId);
+    Thread.sleep(lateTickCount * TestWorld.getTickIntervalMillis(counterId) / 2);
+    return lateTickCount == 0;
   }
 }

@@ -114,8 +114,8 @@ public final class RecordingClient implements AutoCloseable {
     }
   }
 
-  /** Returns whether a counter has run all ticks that are due. The query is not recorded. */
-  boolean isOnTickSchedule(String counterId) throws InterruptedException {
+  /** Returns how many due ticks a counter has not run, beyond one. The query is not recorded. */
+  long countLateTicks(String counterId) throws InterruptedException {
     Operation query =
         new Operation(
             "progress",
@@ -127,8 +127,9 @@ public final class RecordingClient implements AutoCloseable {
       JsonNode response = connections.callOverWebSocket(pickGateway(), query, ATTEMPT_TIMEOUT);
       if (!response.has("error")) {
         JsonNode progress = response.path("result");
-        return progress.path("tickNumber").asLong()
-            >= progress.path("ageMs").asLong() / TestWorld.getTickIntervalMillis(counterId) - 1;
+        long dueCount =
+            progress.path("ageMs").asLong() / TestWorld.getTickIntervalMillis(counterId);
+        return Math.max(0, dueCount - 1 - progress.path("tickNumber").asLong());
       }
       waitBeforeRetry(counterId, response.path("error"));
     }
