@@ -20,9 +20,18 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class ProxiedCluster implements AutoCloseable {
   private static final int WORKER_COUNT = 3;
 
-  /** Lets many small clusters share one machine. */
+  /**
+   * Lets many small clusters share one machine, and six restarted nodes two cores. See
+   * journal/restart-on-slow-cores.md.
+   */
   private static final List<String> SMALL_JVM_OPTIONS =
-      List.of("-Xmx512m", "-XX:ActiveProcessorCount=2", "-XX:TieredStopAtLevel=1");
+      List.of(
+          "-Xmx512m",
+          "-XX:ActiveProcessorCount=2",
+          "-XX:TieredStopAtLevel=1",
+          "-XX:CompileThresholdScaling=0.1",
+          "-XX:+UseSerialGC",
+          "-Xmn128m");
 
   private final LocalCluster nodes;
   private final PartitionProxy proxy = new PartitionProxy();
