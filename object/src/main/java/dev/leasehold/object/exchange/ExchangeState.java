@@ -325,6 +325,7 @@ final class ExchangeState {
       case Reset reset -> {
         List.copyOf(reservations.keySet()).forEach(this::endReservations);
         exchanges.clear();
+        prioritySequences.clear();
         unsentCreations.clear();
         sequencesByHandler.clear();
         blockedWaiters.clear();
