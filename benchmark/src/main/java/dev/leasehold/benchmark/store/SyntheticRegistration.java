@@ -68,7 +68,7 @@ final class SyntheticRegistration {
       // Objects stay with their first owner, and the limit on open calls replaces backpressure.
       case WorkerMessage.Shed _, WorkerMessage.Throttle _ -> {}
       case WorkerMessage.Preload _, WorkerMessage.ChannelOutage _ -> {}
-      case WorkerMessage.LowDiskSpace _ -> {}
+      case WorkerMessage.LowDiskSpace _, WorkerMessage.TurnLimit _ -> {}
       default ->
           throw new IllegalStateException("registration " + registrationId + " got " + message);
     }

@@ -216,4 +216,10 @@ public sealed interface WorkerMessage extends Message {
    */
   @Tag(61)
   record LowDiskSpace(int durationMillis) implements WorkerMessage {}
+
+  /**
+   * Leader to executor: replaces {@link Attached#maxTurnBytes}, because the replicas have changed.
+   */
+  @Tag(83)
+  record TurnLimit(long maxTurnBytes) implements WorkerMessage {}
 }

@@ -114,6 +114,18 @@ class OutputBudgetTest extends ScriptedClusterTestBase {
   }
 
   @Test
+  void turnLimitFollowsTheReplicasWithoutAnElection() {
+    callMethod("box/1", "receive", "{}");
+    cluster.shards.getFirst().maxEntryBytes = 1_000_000;
+    cluster.runFor(Duration.ofSeconds(3));
+    assertThat(callMethod("box/1", "setText", "{}")).contains("heaps allow 1000000");
+
+    cluster.shards.getFirst().maxEntryBytes = 2_000_000;
+    cluster.runFor(Duration.ofSeconds(3));
+    assertThat(callMethod("box/1", "setText", "{}")).isEqualTo("null");
+  }
+
+  @Test
   void importFailsIfTheHeapsOfTheStoreCannotTakeAnObject() {
     cluster.shards.getFirst().maxEntryBytes = 1_000_000;
     var object =
