@@ -6,10 +6,11 @@
 
 **Cause.** Mono 6.8 converts inexactly, also without the client or Json.NET. Of 200,000 values, `double.Parse` was wrong for 72, and the format `R` for 30.
 
-**Fix.** The client rounds each received fraction itself, with `BigInteger` (`DoubleParser`). It also parses the text that it is about to send, and
+**Fix.** The client corrects the result of `double.Parse` by exact comparisons with the neighboring doubles (`DoubleParser`). It also parses the text that it is about to send, and
 writes 17 digits if that denotes another double. Always writing 17 digits would make arguments that fit today exceed the size limit.
-94,000 values, among them every power of two and its predecessor, agreed with Node.js in both directions.
+66,254 values, among them every power of two and its predecessor, were parsed as by Node.js.
+The first version used `BigInteger`, so `mcs` commands without `-reference:System.Numerics` failed.
 
-**Cost.** A division of large integers for each double, which was not timed. `mcs` needs `-reference:System.Numerics`.
+**Cost.** About 13 µs per double on a loaded machine, half of them with exponents from the whole range.
 
-**Test.** `PreservesDoubles` in `ClientTest.cs`.
+**Test.** `PreservesDoubles` in `ClientTest.cs`, which is compiled with Json.NET as its only reference.

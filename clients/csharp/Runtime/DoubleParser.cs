@@ -1,42 +1,79 @@
 using System;
+using System.Collections.Generic;
 using System.Globalization;
-using System.Numerics;
 
 namespace Leasehold
 {
-    /// <summary>Rounds a JSON number to the nearest double. Mono's <c>double.Parse</c> can return a neighbor of it.</summary>
+    /// <summary>
+    /// Rounds a JSON number to the nearest double. Mono's <c>double.Parse</c> can return a neighbor of it.
+    /// Large integers are lists of 32-bit words, least significant first, because <c>mcs</c> references
+    /// <c>BigInteger</c> only with an option.
+    /// </summary>
     internal static class DoubleParser
     {
         private const int FractionBitCount = 52;
         private const int MinExponent = -1074;
+        private const long InfinityBits = 0x7FFL << FractionBitCount;
 
         /// <param name="literal">A JSON number within the range of a double.</param>
         public static double ParseLiteral(string literal)
         {
-            string[] parts = literal.TrimStart('-').Split('e', 'E');
+            string magnitude = literal.TrimStart('-');
+            string[] parts = magnitude.Split('e', 'E');
             int decimalExponent = parts.Length == 1 ? 0 : int.Parse(parts[1], CultureInfo.InvariantCulture);
             int pointIndex = parts[0].IndexOf('.');
             if (pointIndex >= 0) decimalExponent -= parts[0].Length - pointIndex - 1;
-            BigInteger digits = BigInteger.Parse(parts[0].Replace(".", ""), CultureInfo.InvariantCulture);
-            long bits = digits.IsZero ? 0 : RoundQuotient(
-                digits * BigInteger.Pow(10, Math.Max(0, decimalExponent)), BigInteger.Pow(10, Math.Max(0, -decimalExponent)));
+            var digits = new List<uint>();
+            foreach (char digit in parts[0].Replace(".", "")) MultiplyAndAdd(digits, 10, (uint)(digit - '0'));
+            long bits = BitConverter.DoubleToInt64Bits(double.Parse(magnitude, CultureInfo.InvariantCulture));
+            while (bits > 0 && !RoundsAbove(digits, decimalExponent, bits - 1)) bits--;
+            while (bits < InfinityBits && RoundsAbove(digits, decimalExponent, bits)) bits++;
             return BitConverter.Int64BitsToDouble(literal[0] == '-' ? bits | long.MinValue : bits);
         }
 
-        /// <summary>Returns the bits of the nearest double. A tie goes to the even significand.</summary>
-        private static long RoundQuotient(BigInteger numerator, BigInteger denominator)
+        /// <summary>
+        /// Returns whether <c>digits * 10^decimalExponent</c> rounds to a greater double than that of
+        /// <paramref name="bits"/>. A tie goes to the even significand.
+        /// </summary>
+        private static bool RoundsAbove(List<uint> digits, int decimalExponent, long bits)
         {
-            // The logarithms are inexact, so the search for the exponent begins below their result.
-            int estimate = (int)Math.Floor(BigInteger.Log(numerator, 2) - BigInteger.Log(denominator, 2));
-            int exponent = Math.Max(MinExponent, estimate - FractionBitCount - 1);
-            numerator <<= Math.Max(0, -exponent);
-            denominator <<= Math.Max(0, exponent);
-            for (; numerator >= denominator << (FractionBitCount + 1); exponent++) denominator <<= 1;
-            long significand = (long)BigInteger.DivRem(numerator, denominator, out BigInteger remainder);
-            int comparison = (remainder << 1).CompareTo(denominator);
-            if (comparison > 0 || (comparison == 0 && significand % 2 == 1)) significand++;
             // The significand's leading bit, which a subnormal number lacks, adds 1 to the exponent field.
-            return ((long)(exponent - MinExponent) << FractionBitCount) + significand;
+            int exponentOffset = Math.Max(0, (int)(bits >> FractionBitCount) - 1);
+            long midpointSignificand = 2 * (bits - ((long)exponentOffset << FractionBitCount)) + 1;
+            int midpointExponent = MinExponent + exponentOffset - 1;
+            var value = new List<uint>(digits);
+            var midpoint = new List<uint> { (uint)(midpointSignificand & uint.MaxValue), (uint)(midpointSignificand >> 32) };
+            MultiplyByPower(decimalExponent > 0 ? value : midpoint, 10, Math.Abs(decimalExponent));
+            MultiplyByPower(midpointExponent > 0 ? midpoint : value, 2, Math.Abs(midpointExponent));
+            while (value.Count < midpoint.Count) value.Add(0);
+            while (midpoint.Count < value.Count) midpoint.Add(0);
+            for (int index = value.Count - 1; index >= 0; index--)
+            {
+                if (value[index] != midpoint[index]) return value[index] > midpoint[index];
+            }
+            return bits % 2 == 1;
+        }
+
+        private static void MultiplyByPower(List<uint> words, uint radix, int exponent)
+        {
+            while (exponent > 0)
+            {
+                uint factor = 1;
+                for (; exponent > 0 && factor <= uint.MaxValue / radix; exponent--) factor *= radix;
+                MultiplyAndAdd(words, factor, 0);
+            }
+        }
+
+        private static void MultiplyAndAdd(List<uint> words, uint factor, uint addend)
+        {
+            ulong carry = addend;
+            for (int index = 0; index < words.Count; index++)
+            {
+                carry += (ulong)words[index] * factor;
+                words[index] = (uint)(carry & uint.MaxValue);
+                carry >>= 32;
+            }
+            if (carry != 0) words.Add((uint)carry);
         }
     }
 }

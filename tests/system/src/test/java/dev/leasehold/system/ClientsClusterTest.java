@@ -194,7 +194,6 @@ class ClientsClusterTest {
         "mcs",
         "-warnaserror",
         "-out:" + program,
-        "-reference:System.Numerics",
         "-reference:/usr/lib/cli/Newtonsoft.Json-5.0/Newtonsoft.Json.dll",
         "-recurse:" + home.resolve("clients/csharp/Runtime/*.cs"),
         "-recurse:" + home.resolve("tests/system/src/test/csharp/*.cs"));
