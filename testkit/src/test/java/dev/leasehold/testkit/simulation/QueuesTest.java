@@ -55,6 +55,12 @@ class QueuesTest extends ScriptedClusterTestBase {
               for (let index = 0; index < count; index++) ctx.publish(`topic${first + index}`, 0);
             },
             touch() {},
+            getVersion: (ctx) => ctx.version,
+            async lockItem(ctx, item) {
+              const requires = [{ item, holder: ctx.id, version: await ctx.call(item, "getVersion") }];
+              ctx.balances.mint("gold", 1);
+              await ctx.exchange(() => ({ requires, transfers: [{ currency: "gold", amount: 1, from: ctx.id, to: "box/payee" }] }));
+            },
             flood(ctx, target) {
               for (let index = 0; index < 10_000; index++) ctx.send(target, "touch");
             },
@@ -121,6 +127,35 @@ class QueuesTest extends ScriptedClusterTestBase {
     assertThat(sendResponse(claimEntries(SERVICE, "default").getFirst(), 1, "'result':7")).isTrue();
     assertThat(awaitOutcome(other)).isEqualTo("7");
     assertThat(awaitOutcome(congested)).isEqualTo("5");
+  }
+
+  @Test
+  void responsesToLockedCallerDoNotBlockTheEndOfItsLock() {
+    callMethod("box/holder", "craft", "{'item':'box/item'}");
+    List<CompletableFuture<ObjectReply>> calls =
+        IntStream.range(0, 4).mapToObj(_ -> submitCall("box/item", "pay", "{}")).toList();
+    cluster.runFor(Duration.ofSeconds(1));
+    List<JsonNode> requests =
+        calls.stream().map(_ -> claimEntries(SERVICE, "default").getFirst()).toList();
+    // A reserved ID gets no owner, so the exchange stays undecided.
+    cluster.sendRequest(0, new ShardRequest.ReserveIds(List.of("box/payee"), true));
+    CompletableFuture<ObjectReply> exchange = submitCall("box/holder", "lockItem", "'box/item'");
+    cluster.runFor(Duration.ofMillis(200));
+    String result = "'" + "x".repeat(600_000) + "'";
+    for (int index = 0; index < calls.size(); index++) {
+      submitCall(
+          SERVICE,
+          "respond",
+          "{'group':'default','from':%d,'id':%s,'object':'box/item','result':%s}"
+              .formatted(index, requests.get(index).get("id"), result));
+    }
+    cluster.runFor(Duration.ofMillis(200));
+    assertThat(calls).noneMatch(CompletableFuture::isDone);
+
+    cluster.sendRequest(0, new ShardRequest.ReserveIds(List.of("box/payee"), false));
+    cluster.runFor(Duration.ofSeconds(5));
+    assertThat(exchange).isDone();
+    assertThat(calls).allMatch(call -> call.isDone() && awaitOutcome(call).equals(result));
   }
 
   @Test

@@ -452,8 +452,9 @@ final class TurnRunner {
               || call.request() instanceof ObjectRequest.CancelHandler;
       case Input.FromObject message ->
           switch (message.message()) {
-            case ObjectMessage.Request _ -> true;
-            case ObjectMessage.Result _, ObjectMessage.Rejection _ ->
+            case ObjectMessage.Request request when !request.isContinuation() -> true;
+            // A service's response that is not held is taken, and its outcome is postponed.
+            case ObjectMessage.Request _, ObjectMessage.Result _, ObjectMessage.Rejection _ ->
                 activation.mailbox.getHeldCount() < MAX_LOCKED_RESPONSE_COUNT
                     && ObjectMessage.CODEC.encode(message.message()).length
                         <= MAX_LOCKED_RESPONSE_BYTES;
