@@ -289,6 +289,13 @@ class IdentityProviderTest {
   }
 
   @Test
+  void acceptsTokenOfProviderThatRespondsAfterThreeSeconds() throws Exception {
+    responseGate = new CompletableFuture<Void>().completeOnTimeout(null, 3, TimeUnit.SECONDS);
+    validateProvider(jwksUrl, "orc/");
+    assertThat(sendCall(signClaims(signingKey, createClaims()))).isEqualTo(200);
+  }
+
+  @Test
   void reportsProviderOutageAsRetryable() throws Exception {
     keySetJson = "<html>";
     for (int attempt = 0; attempt < 4; attempt++) {

@@ -29,12 +29,13 @@ import org.slf4j.LoggerFactory;
 /** The public keys of one identity provider, as last fetched. Thread-safe. */
 final class ProviderKeys {
   private static final Logger LOGGER = LoggerFactory.getLogger(ProviderKeys.class);
-  private static final int FETCH_TIMEOUT_MILLIS = 2_000;
+  private static final int WAITER_TIMEOUT_MILLIS = 4_500;
   private static final int TOTAL_FETCH_TIMEOUT_MILLIS = 10_000;
   private static final int MAX_KEY_SET_BYTES = 1 << 20;
   private static final int MAX_WAITER_COUNT = 10_000;
   private static final ResourceRetriever RETRIEVER =
-      new DefaultResourceRetriever(FETCH_TIMEOUT_MILLIS, FETCH_TIMEOUT_MILLIS, MAX_KEY_SET_BYTES);
+      new DefaultResourceRetriever(
+          TOTAL_FETCH_TIMEOUT_MILLIS, TOTAL_FETCH_TIMEOUT_MILLIS, MAX_KEY_SET_BYTES);
 
   /** How long keys verify new tokens while they cannot be fetched again. */
   private static final Duration MAX_AGE = Duration.ofHours(1);
@@ -116,8 +117,7 @@ final class ProviderKeys {
       throw new IOException(MAX_WAITER_COUNT + " tokens are already waiting for " + url);
     }
     try {
-      return requestFetch()
-          .get(MIN_FETCH_INTERVAL.toMillis() + 2L * FETCH_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+      return requestFetch().get(WAITER_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
     } catch (ExecutionException | TimeoutException error) {
       throw new IOException("cannot fetch " + url, error);
     } catch (InterruptedException error) {
