@@ -3,10 +3,11 @@
 **Found by** a model testing clients.
 
 **Symptom.** A handler made a call with a supplied ID and let its error pass. The response was `refused`, although another attempt of that call could take effect.
+With a generated ID, an operator's `method_disabled` still became `refused`, at which the purchase recipe gives up.
 
 **Cause.** Both libraries tested only the class of the error.
 
-**Fix.** A refusal that is not final becomes `script_error`, like any other exception.
+**Fix.** A refusal with `retrySafe`, which no game rule has decided, becomes `script_error`, like any other exception.
 
 **Cost.** None.
 

@@ -229,7 +229,7 @@ async function runHandler(handlers, { id, object, method, args, deadlineMs }) {
   } catch (error) {
     return {
       error:
-        error instanceof RefusedError && error.isFinal
+        error instanceof RefusedError && error.isFinal && !error.retrySafe
           ? { reason: error.reason, details: error.details }
           : { message: String(error) },
     };

@@ -123,9 +123,18 @@ test("releases a request whose deadline may have passed while its claim was in f
   assert.equal(verify.mock.callCount(), 1);
 });
 
-for (const retrySafe of [false, true]) {
-  test(`responds with a nested call's refusal only if it is final (retrySafe: ${retrySafe})`, async (context) => {
-    const refusal = new RefusedError({ code: "refused", detail: "no", reason: "no", retrySafe }, REQUEST.id, true);
+for (const [retrySafe, isSuppliedId] of [
+  [false, true],
+  [true, true],
+  [false, false],
+  [true, false],
+]) {
+  test(`responds with a nested call's refusal only if it is final (retrySafe: ${retrySafe}, isSuppliedId: ${isSuppliedId})`, async (context) => {
+    const refusal = new RefusedError(
+      { code: "refused", detail: "no", reason: "no", retrySafe },
+      REQUEST.id,
+      isSuppliedId,
+    );
     const handleClaim = createServiceHandler({ verify: () => Promise.reject(refusal) });
     const { calls, answerClaim } = await startConsumer(context, handleClaim);
     await answerClaim(0, { from: 0, to: 1 });

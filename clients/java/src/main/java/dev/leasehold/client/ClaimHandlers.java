@@ -107,7 +107,7 @@ final class ClaimHandlers {
                   Instant.ofEpochMilli(entry.path("deadlineMs").asLong())));
       return result == null ? Map.of() : Map.of("result", result);
     } catch (RefusedException refusal) {
-      if (!refusal.isFinal()) {
+      if (!refusal.isFinalOutcome()) {
         return describeError(refusal.toString());
       }
       return Map.of(

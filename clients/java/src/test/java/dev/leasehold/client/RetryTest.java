@@ -139,9 +139,14 @@ class RetryTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, reason", "true, message"})
-  void respondsWithNestedRefusalOnlyIfItIsFinal(boolean isRetrySafe, String expectedMember)
-      throws Exception {
+  @CsvSource({
+    "false, true, reason",
+    "true, true, message",
+    "false, false, reason",
+    "true, false, message"
+  })
+  void respondsWithNestedRefusalOnlyIfItIsFinal(
+      boolean isRetrySafe, boolean isSuppliedId, String expectedMember) throws Exception {
     deadlineMillis = 60_000;
     client.serveRequests(
         "payments",
@@ -149,7 +154,7 @@ class RetryTest {
             "verify",
             request -> {
               throw new RefusedException(
-                  "no", "call-1", "no", NullNode.instance, isRetrySafe, /* isSuppliedId= */ true);
+                  "no", "call-1", "no", NullNode.instance, isRetrySafe, isSuppliedId);
             }));
     assertThat(queueMethods.poll(10, TimeUnit.SECONDS)).isEqualTo("respond");
     assertThat(lastArguments)
