@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Access rules, sessions and subscriptions across deployments, canaries and waiting migrations. */
 class SessionReleaseTest extends SessionTestBase {
@@ -224,6 +225,64 @@ class SessionReleaseTest extends SessionTestBase {
     cluster.runFor(GRACE_PERIOD);
     assertThat(getLog("box/ann")).isEqualTo("'+a-'");
     assertThat(listDeadLetters()).isEmpty();
+  }
+
+  @Test
+  void migratesAlthoughRunsOfOnDisconnectOverlap() {
+    assertMigratesDuringOverlappingRuns("onDisconnect");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/session-hooks-delay-migration.md",
+      withExceptions = AssertionError.class)
+  void migratesAlthoughRunsOfOnConnectOverlap() {
+    assertMigratesDuringOverlappingRuns("onConnect");
+  }
+
+  private void assertMigratesDuringOverlappingRuns(String hookName) {
+    deployRelease(hookName + ": (ctx) => void ctx.sleep(5000),");
+    for (int index = 0; index < 20; index++) {
+      attach("worker-0", "box/ann", "key" + index).close();
+      cluster.runFor(Duration.ofSeconds(2));
+      if (index == 6) {
+        deployRelease(
+            "stateVersion: 2, migrations: { 2(state) { state.log = 'migrated'; } }, %s() {},"
+                .formatted(hookName));
+      }
+    }
+    assertThat(getLog("box/ann")).isEqualTo("'migrated'");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/reconnect-behind-backlog.md",
+      withExceptions = AssertionError.class)
+  void runsNoHookForReconnectBehindBacklog() {
+    deployScript(
+        """
+        import { defineObject } from "leasehold";
+        export default defineObject({
+          init: () => ({ log: "" }),
+          methods: {
+            touch() {},
+            flood(ctx) {
+              for (let index = 0; index < 2000; index++) ctx.send("box/ann", "touch");
+            },
+          },
+          queries: { getLog: (ctx) => ctx.state.log },
+          %s
+        });
+        """
+            .formatted(HOOKS));
+    attach("worker-0", "box/ann", "key").close();
+    cluster.runFor(Duration.ofSeconds(8));
+    getExecutorThread().setTurnCostNanos(2 * Scheduler.MILLISECOND);
+    submitCall("box/source", "flood", "{}");
+    cluster.runFor(Duration.ofMillis(500));
+    getRegistry("worker-0").attachConnection("box/ann", "key", _ -> {});
+    cluster.runFor(Duration.ofSeconds(8));
+    assertThat(getLog("box/ann")).isEqualTo("'+'");
   }
 
   @Test

@@ -724,6 +724,10 @@ final class TurnRunner {
     return timer.name().startsWith(RuntimeTypes.SESSION_TIMER_PREFIX);
   }
 
+  private static boolean holdsTimer(MigrationWait wait, ObjectTimer timer) {
+    return wait.holdsMethod(isSessionTimer(timer) ? TypeManifest.ON_DISCONNECT : timer.method());
+  }
+
   /** Returns the earliest timer, apart from due ones that a waiting migration holds back. */
   private @Nullable ObjectTimer findNextTimer(Activation activation) {
     Schedule schedule = activation.getSchedule();
@@ -737,8 +741,7 @@ final class TurnRunner {
           schedule.findEarliestTimer(
               next ->
                   next.dueTimeMillis() > pauseEndMillis
-                      || (isSessionTimer(next)
-                          && (wait == null || !wait.holdsMethod(next.method()))));
+                      || (isSessionTimer(next) && (wait == null || !holdsTimer(wait, next))));
       if (timer != null && timer.dueTimeMillis() <= pauseEndMillis) {
         return timer;
       }
@@ -746,7 +749,7 @@ final class TurnRunner {
     return wait == null
         ? schedule.getEarliestTimer()
         : schedule.findEarliestTimer(
-            timer -> timer.dueTimeMillis() > nowMillis || !wait.holdsMethod(timer.method()));
+            timer -> timer.dueTimeMillis() > nowMillis || !holdsTimer(wait, timer));
   }
 
   /** Returns for how long backpressure or the creation limit stops ticks and scripts' timers. */
