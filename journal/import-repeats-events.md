@@ -10,8 +10,9 @@ the import again.
 **Fix.** A gateway that learns a higher offset ends its subscriptions with `unavailable`, and clients resume. Moving their positions instead
 was rejected: after `node recover`, a shard's count can be below them, and events would be skipped.
 
-**Cost.** Every subscription resumes once.
+In the simulator, an event still came twice if it was emitted while only its shard had the new offset. A subscriber that resumes from a position
+below the offset therefore gets no retained event: its gap ends at the latest one.
 
-**Open.** By reading, an event can still repeat after the gap if it is emitted, or its subscriber resumes, while only one of its shard and its gateway has the new offset.
+**Cost.** Every subscription resumes once. After a restore, a recovery or such an import, the gap also covers the events between it and the resumption.
 
-**Test.** `ForwarderTest.sendsNoEventUnderAnOutdatedNumberOffset`.
+**Tests.** `RaisedEventNumbersTest`, and `ForwarderTest.sendsNoEventUnderAnOutdatedNumberOffset` and `reusesNoEventNumberAfterRestore`.

@@ -48,7 +48,10 @@ public final class Subscription {
   /** The object's latest number at the shard's first response. */
   private long startNumber;
 
-  /** Events up to this number precede the player's admission, and are reported as a gap. */
+  /**
+   * Events up to this number are reported as a gap: they precede the player's admission, or may be
+   * repeats.
+   */
   private long lastWithheldNumber;
 
   /** Null unless the subscriber is a player. */
@@ -150,6 +153,11 @@ public final class Subscription {
     if (phase == Phase.STARTING && receivedNumber < 0) {
       position = position == FROM_NOW ? lastNumber : position;
       startNumber = lastNumber;
+      if (position > 0 && position < numberOffset) {
+        // Shards and gateways adopt an offset at different times, so the subscriber may have
+        // received any retained event under a lower offset.
+        lastWithheldNumber = Math.max(lastWithheldNumber, lastNumber);
+      }
       checkUnseenEvents(lastNumber);
       runWhenPermitted(() -> reportStart(lastNumber));
     }

@@ -470,9 +470,13 @@ class ForwarderTest {
     assertThat(((GatewayMessage.Subscribe) subscriptionMessages.getLast()).afterNumber())
         .isEqualTo(8);
     answerSubscription(9, 9);
+    RecordingSubscriber first = subscribe(0);
+    answerSubscription(9, 8, 9);
+    publishEvent(10);
 
-    assertThat(earlier.log).containsExactly("after 8", "gap 9-1007", "1008", "1009");
-    assertThat(later.log).containsExactly("after 1008", "1009");
+    assertThat(earlier.log).containsExactly("after 8", "gap 9-1009", "1010");
+    assertThat(later.log).containsExactly("after 1008", "1009", "1010");
+    assertThat(first.log).containsExactly("after 0", "gap 1-1007", "1008", "1009", "1010");
   }
 
   private RecordingSubscriber subscribe(long afterNumber) {
