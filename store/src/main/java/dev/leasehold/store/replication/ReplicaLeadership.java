@@ -45,6 +45,7 @@ public final class ReplicaLeadership {
   private final NodeImpl node;
   private final Supplier<RaftEndpoint> endpoint;
   private final int groupId;
+  private final PeerHeaps peerHeaps = new PeerHeaps();
   private volatile boolean isChangingVoters;
   private volatile List<String> candidateRanking = List.of();
   private volatile long resignedUntilNanos = System.nanoTime();
@@ -229,11 +230,11 @@ public final class ReplicaLeadership {
 
   long getMaxEntryBytes() {
     List<String> voters = getVoters();
-    long heapBytes =
-        context.transport().listStatuses().stream()
-            .filter(peer -> voters.contains(peer.name()) && peer.heapBytes() > 0)
-            .mapToLong(PeerMessage.NodeStatus::heapBytes)
-            .reduce(Runtime.getRuntime().maxMemory(), Math::min);
+    context
+        .transport()
+        .listStatuses()
+        .forEach(peer -> peerHeaps.recordSize(peer.name(), peer.heapBytes()));
+    long heapBytes = Math.min(Runtime.getRuntime().maxMemory(), peerHeaps.getMinBytes(voters));
     // A smaller group can grow, and needs the same reserve for its checkpoints.
     int copyCount =
         LEADER_COPY_COUNT
