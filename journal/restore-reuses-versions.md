@@ -11,8 +11,13 @@ version, and `requires` accepted it.
 skipped range until the content next changes, and `requires` refuses the versions in it. Counting the restore as a change was rejected: it would refuse
 every version that scripts have stored, such as those of listings.
 
+A model testing this fix found that an edited export, or a plain file in a restored cluster, still got the first undone version.
+`import` now numbers those above the cluster's offset, and `export` does the same for the holders that it settles.
+
 **Cost.** A new log section in format 4. Versions in a restored world are near 2e15, which is a safe integer but needs 64 bits.
 
 **Limit.** An import keeps the versions, so those of a world that ran on after its export are reused, as [its event numbers](event-numbers-in-exports.md) are.
 
-**Test.** `RestoredVersionTest`.
+Without its runtime file, an export starts at version 1 in a cluster that was never restored.
+
+**Tests.** `RestoredVersionTest` and `ImportSessionTest`.

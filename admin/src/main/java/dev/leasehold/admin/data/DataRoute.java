@@ -28,12 +28,18 @@ public record DataRoute<Q, R>(String name, Codec<Q> requestCodec, Codec<R> respo
   /** The exported world's {@code eventNumberOffset}. A runtime file stores this record. */
   public record EventNumbering(long offset) {}
 
+  public record ClusterTime(long timeMillis) {}
+
   /** What a cluster adopts once from the runtime file whose digest is {@code exportDigest}. */
   public record ExportedSettings(
       String exportDigest, long eventNumberOffset, List<String> disabledMethods) {}
 
   public static final DataRoute<ShardResponse.Done, DisabledMethods> READ_DISABLED_METHODS =
       defineRoute("read-disabled-methods", ShardResponse.Done.class, DisabledMethods.class);
+  public static final DataRoute<ShardResponse.Done, EventNumbering> READ_EVENT_NUMBERING =
+      defineRoute("read-event-numbering", ShardResponse.Done.class, EventNumbering.class);
+  public static final DataRoute<ShardResponse.Done, ClusterTime> READ_TIME =
+      defineRoute("read-time", ShardResponse.Done.class, ClusterTime.class);
   public static final DataRoute<ExportedSettings, ShardResponse.Done> RECORD_IMPORT =
       defineRoute("record-import", ExportedSettings.class, ShardResponse.Done.class);
   public static final DataRoute<ShardRequest.ImportExpiredPeriods, ShardResponse.Done>

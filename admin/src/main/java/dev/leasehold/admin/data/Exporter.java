@@ -50,6 +50,7 @@ public final class Exporter {
   private final OutputStream output;
   private final Spool spool;
   private final boolean allowsOpenWork;
+  private final long lastSkippedVersion;
   private final Progress progress;
   private final AssetAudit audit = new AssetAudit();
   private final Map<String, DeferredObject> deferredObjects = new LinkedHashMap<>();
@@ -65,7 +66,12 @@ public final class Exporter {
   private boolean defersAllObjects;
 
   private Exporter(
-      OutputStream output, Spool spool, boolean allowsOpenWork, Consumer<String> progressListener) {
+      OutputStream output,
+      Spool spool,
+      boolean allowsOpenWork,
+      long lastSkippedVersion,
+      Consumer<String> progressListener) {
+    this.lastSkippedVersion = lastSkippedVersion;
     this.allowsOpenWork = allowsOpenWork;
     this.output = output;
     this.spool = spool;
@@ -82,7 +88,9 @@ public final class Exporter {
       throws IOException, InterruptedException {
     try (Spool spool = new Spool();
         WorldCut cut = new WorldCut(client, allowsOpenWork)) {
-      Exporter exporter = new Exporter(output, spool, allowsOpenWork, progressListener);
+      Exporter exporter =
+          new Exporter(
+              output, spool, allowsOpenWork, cut.getEventNumbering().offset(), progressListener);
       exporter.mergeShards(cut);
       AuditReport report = exporter.writeDeferredObjects();
       exporter.spoolHistories();
@@ -208,7 +216,8 @@ public final class Exporter {
     ObjectHistory history = ObjectHistory.of(log, ledger.getMoveRecords(), header.flags());
     // The settlement of an open exchange may have changed the inventory or balances.
     unspooledHistories.put(
-        header.objectId(), ledger.hasAssetChanges() ? history.addChange() : history);
+        header.objectId(),
+        ledger.hasAssetChanges() ? history.addChange(lastSkippedVersion) : history);
     if (unspooledHistories.size() == HISTORY_PAGE_SIZE) {
       spoolHistories();
     }

@@ -31,8 +31,8 @@ final class ImportIndex {
 
     Spool.@Nullable Slice spooledLine;
 
-    /** Replaced by {@link #spooledHistory} if there are moves, which take too much memory. */
-    ObjectHistory history = ObjectHistory.NONE;
+    /** Null if the runtime file has none, or has one with moves, which take too much memory. */
+    @Nullable ObjectHistory history;
 
     Spool.@Nullable Slice spooledHistory;
     private int unrankedItemCount;

@@ -88,6 +88,9 @@ public final class ImportSession implements AutoCloseable {
       if (runtimeFile != null) {
         // No object can run or be created yet, so none does so without its records.
         progressListener.accept("Importing " + runtimeFile.getPath());
+        client.sendRequest(
+            DataRoute.IMPORT_EXPIRED_PERIODS,
+            new ShardRequest.ImportExpiredPeriods(importer.getExpiredPeriods()));
         importRuntimeFile(runtimeFile, progressListener);
       }
       requireUnexpiredPhase(existingIds, runtimeFile != null);
@@ -103,7 +106,6 @@ public final class ImportSession implements AutoCloseable {
   private void importRuntimeFile(RuntimeFile file, Consumer<String> progressListener)
       throws IOException, InterruptedException {
     DataRoute.ExportedSettings settings = file.getSettings();
-    client.sendRequest(DataRoute.IMPORT_EXPIRED_PERIODS, file.getExpiredPeriods());
     file.readRecords(
         page ->
             client.sendRequest(

@@ -1,6 +1,7 @@
 package dev.leasehold.admin.data;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.leasehold.admin.client.AdminClient;
 import dev.leasehold.admin.concurrent.TaskGroup;
@@ -9,11 +10,14 @@ import dev.leasehold.admin.data.LineReader.NumberedLine;
 import dev.leasehold.object.bulk.CheckedBatch;
 import dev.leasehold.object.bulk.ImportBatch;
 import dev.leasehold.object.bulk.ObjectHistory;
+import dev.leasehold.protocol.CallIds;
 import dev.leasehold.protocol.codec.Codec;
+import dev.leasehold.protocol.shard.CallIdPeriod;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -29,6 +33,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Imports JSON Lines for an {@link ImportSession}: {@link #checkLines}, which changes nothing, then
@@ -67,6 +72,10 @@ public final class Importer {
   private final List<String> skippedIds = Collections.synchronizedList(new ArrayList<>());
 
   private boolean differsFromRuntimeFile;
+  private @Nullable List<CallIdPeriod> expiredPeriods;
+
+  /** The cluster's event number offset. A restore may have undone the versions up to it. */
+  private long lastSkippedVersion;
 
   public Importer(AdminClient client, ImportInput input, Consumer<String> progressListener) {
     this.client = new DataClient(client);
@@ -141,6 +150,7 @@ public final class Importer {
     }
     if (isExport) {
       checkRuntimeFile();
+      checkExpiredPeriods();
     }
     mismatchCounts.forEach(
         (mismatch, count) ->
@@ -166,6 +176,46 @@ public final class Importer {
             + ". Without the right runtime file, calls can run twice or be lost, and destroyed objects can return. Give it with --runtime-file, or add --skip-runtime-check");
   }
 
+  /** A period that has not ended would make every object of the cluster refuse new call IDs. */
+  private void checkExpiredPeriods() throws IOException, InterruptedException {
+    RuntimeFile runtimeFile = input.runtimeFile();
+    List<CallIdPeriod> periods = runtimeFile == null ? null : runtimeFile.getExpiredPeriods();
+    expiredPeriods = periods;
+    if (periods == null) {
+      return;
+    }
+    long nowMillis = client.sendRequest(DataRoute.READ_TIME, new ShardResponse.Done()).timeMillis();
+    long endMillis = periods.stream().mapToLong(CallIdPeriod::lastMillis).max().orElse(0);
+    if (endMillis < nowMillis) {
+      return;
+    }
+    String cause =
+        "the exported world ran on clocks that were ahead of this cluster's (%s), and may have forgotten call IDs dated up to %s"
+            .formatted(Instant.ofEpochMilli(nowMillis), Instant.ofEpochMilli(endMillis));
+    if (!input.skipsRuntimeCheck()) {
+      throw new IOException(
+          cause
+              + ". Keeping them expired would make this cluster refuse new calls. Import it after that time, or add --skip-runtime-check, with which a retry of such a call can run again");
+    }
+    progressListener.accept("warning: " + cause + "; a retry of such a call can run again");
+    long lastExpiredMillis = nowMillis - CallIds.RETENTION_MILLIS;
+    expiredPeriods =
+        periods.stream()
+            .filter(period -> period.firstMillis() <= lastExpiredMillis)
+            .map(
+                period ->
+                    new CallIdPeriod(
+                        period.firstMillis(), Math.min(period.lastMillis(), lastExpiredMillis)))
+            .toList();
+  }
+
+  /**
+   * Returns the periods of {@link ShardRequest.ImportExpiredPeriods}, after {@link #checkLines}.
+   */
+  @Nullable List<CallIdPeriod> getExpiredPeriods() {
+    return expiredPeriods;
+  }
+
   private void attachHistories(RuntimeFile.HistoryPage page, Spool spool) throws IOException {
     for (Map.Entry<String, ObjectHistory> saved : page.historiesById().entrySet()) {
       Entry entry = index.findEntry(saved.getKey());
@@ -174,7 +224,9 @@ public final class Importer {
       }
       // The state of an edited line must not pass for that of the exported version.
       ObjectHistory history =
-          differsFromRuntimeFile ? saved.getValue().addChange() : saved.getValue();
+          differsFromRuntimeFile
+              ? saved.getValue().addChange(lastSkippedVersion)
+              : saved.getValue();
       if (history.moves().isEmpty()) {
         entry.history = history;
       } else {
@@ -232,6 +284,9 @@ public final class Importer {
   /** Creates the objects. When it returns, they are durable. */
   Result writeObjects() throws IOException, InterruptedException {
     existing.reserveHolders();
+    // The cluster has adopted the offset of the runtime file, if that was higher.
+    lastSkippedVersion =
+        client.sendRequest(DataRoute.READ_EVENT_NUMBERING, new ShardResponse.Done()).offset();
     Progress progress =
         new Progress(progressListener, "Imported", "of " + index.size() + " objects");
     Map<Integer, List<Entry>> laterStages =
@@ -338,7 +393,7 @@ public final class Importer {
     }
     ObjectHistory history =
         entry.spooledHistory == null
-            ? entry.history
+            ? requireNonNullElse(entry.history, ObjectHistory.createInitial(lastSkippedVersion))
             : HISTORY_CODEC.decode(spool.readValue(entry.spooledHistory));
     return new ImportBatch.Line(
         json, inventory, existing.containsObject(entry.line.holder()), history);

@@ -143,8 +143,9 @@ public final class RuntimeFile {
     return summary.settings();
   }
 
-  ShardRequest.ImportExpiredPeriods getExpiredPeriods() {
-    return new ShardRequest.ImportExpiredPeriods(summary.expiredPeriods());
+  /** Returns null for formats 1 to 3. */
+  @Nullable List<CallIdPeriod> getExpiredPeriods() {
+    return summary.expiredPeriods();
   }
 
   Path getPath() {

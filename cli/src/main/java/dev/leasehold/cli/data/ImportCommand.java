@@ -53,7 +53,7 @@ public final class ImportCommand implements Callable<Integer> {
   @Option(
       names = "--skip-runtime-check",
       description =
-          "Import an export that was edited, or whose runtime file is missing. Without the right runtime file, calls can run twice or be lost, and destroyed objects can return.")
+          "Import an export that was edited, whose runtime file is missing, or whose clocks were ahead. Without the right runtime file, calls can run twice or be lost, and destroyed objects can return.")
   private boolean skipsRuntimeCheck;
 
   @Option(names = "--dry-run", description = "Check the file and write nothing.")

@@ -27,7 +27,7 @@ public record ObjectHistory(
     this(version, moves, unchangedVersionCount, isDormant, List.of());
   }
 
-  public static final ObjectHistory NONE = new ObjectHistory(1, List.of(), 0, false);
+  public static final ObjectHistory NONE = createInitial(0);
 
   /** {@code flags} are the object's {@link ObjectFlags}. */
   public static ObjectHistory of(ObjectLog log, List<MoveRecord> moves, int flags) {
@@ -39,8 +39,16 @@ public record ObjectHistory(
         log.listSkippedVersions());
   }
 
-  /** Returns the history after a change of the content that was made outside of a turn. */
-  public ObjectHistory addChange() {
-    return new ObjectHistory(version + 1, moves, 0, isDormant);
+  /** Returns the history of a new object. See {@link ObjectLog#skipVersionsThrough}. */
+  public static ObjectHistory createInitial(long lastSkippedVersion) {
+    return new ObjectHistory(lastSkippedVersion + 1, List.of(), 0, false);
+  }
+
+  /**
+   * Returns the history after a change of the content that was made outside of a turn. Its version
+   * exceeds {@code lastSkippedVersion}.
+   */
+  public ObjectHistory addChange(long lastSkippedVersion) {
+    return new ObjectHistory(Math.max(version, lastSkippedVersion) + 1, moves, 0, isDormant);
   }
 }

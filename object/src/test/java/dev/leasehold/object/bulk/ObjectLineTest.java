@@ -151,7 +151,7 @@ final class ObjectLineTest {
     log.getSchedule().setStopped(true);
     assertThat(
             isImportedAsTicking(
-                "", 1000, ObjectHistory.of(log, List.of(), ObjectFlags.EXISTS).addChange()))
+                "", 1000, ObjectHistory.of(log, List.of(), ObjectFlags.EXISTS).addChange(0)))
         .isTrue();
   }
 

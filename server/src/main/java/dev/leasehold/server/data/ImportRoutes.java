@@ -63,6 +63,14 @@ final class ImportRoutes {
           return new ShardResponse.Done();
         });
     DataRoutes.addBinaryRoute(routes, DataRoute.READ_RELEASE, _ -> fetchRelease());
+    DataRoutes.addBinaryRoute(
+        routes, DataRoute.READ_TIME, _ -> new DataRoute.ClusterTime(cluster.getTimeMillis()));
+    DataRoutes.addBinaryRoute(
+        routes,
+        DataRoute.READ_EVENT_NUMBERING,
+        _ ->
+            new DataRoute.EventNumbering(
+                control.fetchConfiguration().join().settings().eventNumberOffset()));
 
     DataRoutes.addBinaryRoute(
         routes,

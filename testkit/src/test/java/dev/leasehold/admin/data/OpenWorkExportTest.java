@@ -206,8 +206,7 @@ class OpenWorkExportTest {
         page -> (R) cluster.sendRequest(page.groupId(), createRequest.apply(page.after())));
   }
 
-  private static <Q, R> void addRoute(
-      HttpServer server, DataRoute<Q, R> route, Function<Q, R> handler) {
+  static <Q, R> void addRoute(HttpServer server, DataRoute<Q, R> route, Function<Q, R> handler) {
     server.createContext(
         DataClient.PATH_PREFIX + route.name(),
         exchange -> {
