@@ -211,7 +211,8 @@ final class Participant {
   }
 
   private void removeReservations(ExchangeId id) {
-    if (state.hasReservationsOrWaiters()) {
+    // This also removes a deferred settlement, whose reservation a recovery may have undone.
+    if (state.hasReservationsOrWaiters() || !state.getDeferredSettlements().isEmpty()) {
       state.recordChange(new EndReservations(id));
     }
   }

@@ -276,6 +276,39 @@ final class ExchangeAgentTest {
     assertThat(hookOrder).containsExactly("given", "received");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void appliesDeferredSettlementOnceAfterItsReservationIsLost(boolean isRemovalSettled) {
+    List<String> receipts = new ArrayList<>();
+    shop.hooks.put(Hook.ON_RECEIVED, receipts::add);
+    ExchangeId removalId = new ExchangeId(0, "agent/1", 1);
+    Legs removal = createSale("sword/1", 0);
+    Move returnMove = new Move("sword/1", buyer.id, shop.id, null);
+    var removalSettlement =
+        new ExchangeMessage.Settle(
+            removalId, 0, List.of(new DecidedMove(removal.moves().getFirst(), 1)), List.of());
+    for (ExchangeMessage step :
+        List.of(
+            new ExchangeMessage.Reserve(
+                removalId, 0, new Legs(removal.moves(), List.of(), List.of()), List.of()),
+            new ExchangeMessage.Settle(
+                new ExchangeId(0, "agent/2", 1),
+                0,
+                List.of(new DecidedMove(returnMove, 2)),
+                List.of()),
+            new ExchangeMessage.AttemptEnded(
+                removalId, 0, isRemovalSettled ? removalSettlement : null))) {
+      shop.agent.receiveStep(shop, "agent/1", ExchangeMessage.CODEC.encode(step));
+    }
+    while (shop.agent.hasPendingTurn(shop)) {
+      shop.agent.runPendingTurn(shop);
+    }
+
+    assertThat(receipts).hasSize(1);
+    assertThat(world.listItems(shop.id)).containsExactly("sword/1");
+    assertThat(shop.agent.hasOpenWork()).isFalse();
+  }
+
   @Test
   void transfersAreNotNetted() {
     List<Transfer> transfers =
