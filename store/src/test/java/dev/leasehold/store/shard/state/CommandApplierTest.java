@@ -134,6 +134,13 @@ class CommandApplierTest {
   }
 
   @Test
+  void keepsEventsWhenItRefusesOutdatedSettings() {
+    shard.applyCommand(new Command.SetSettings(new WorldSettings(2, 1, false, List.of())));
+    shard.applyCommand(new Command.SetSettings(WorldSettings.INITIAL.withEventNumberOffset(1_000)));
+    assertThat(shard.state.readEvents(shard.getObject(ORC), 0)).hasSize(1);
+  }
+
+  @Test
   void retainsFewerEventsInASmallHeap(@TempDir Path directory) throws IOException {
     try (TestStorage storage = new TestStorage(directory)) {
       ShardState state = new ShardState(storage.createView(), ReplicaPair.SHARD_COUNT, 8 << 20);
