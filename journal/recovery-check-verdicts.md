@@ -20,20 +20,33 @@ With `if (!(await retry())) throw error` it did so without a dead letter. After 
 
 ## Fix
 
-The error classes and limits have no rule any more: whatever is not a recovery is a failure. So a bad invented value can only lead to the result of 0.3.0.
+The error classes and limits have no rule any more: whatever is not a recovery is a failure. So an error that an invented value causes leads to the result of 0.3.0.
 If a cleanup or its `catch` waits for another branch, the check completes that branch's operations too. It only decides; a further run records what is undone.
 
 Three changes let more checks reach their end. Calls complete before sleeps. A runtime function that rejects an invented argument returns it instead, as in `mint("gold", response.count)`.
 One limit of 1,000 reads per response replaces the rules for depth, numeric keys and method calls.
 
-Whenever the real outcome contradicts the verdict, a dead letter reports it.
+A further model that tested this fix found three more faults, the first two caused by it:
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| `await Promise.allSettled([loot(), sleep]); await x; refuse()` undid the handled credit, without a dead letter | While it completed other branches, the check ran on to the handler's end | It stops at the first operation outside cleanups once no error is open |
+| `ctx.emit("failed", { id: response.id })` in the `catch` undid the credit and failed the call | An invented value was only accepted as a whole argument | JSON encoding and object IDs accept it, so `ctx.call` returns its promise |
+| A wrong verdict had no dead letter after the reply, or if the handler recovered and refused later | Only a turn with the reply reported it | These turns report it too; [the manual](../docs/scripts.md#turns-and-errors) lists the cases |
 
 **Cost.** A turn whose check fails reloads its object twice instead of once. A `catch` that recovers only with the real values, such as a recursion up to `response.count`, is undone again as in 0.3.0, with a dead letter.
+A handler that waits for another branch after a handled error, and then fails, gets a dead letter even if the saved changes are right.
 
 ## Still open
 
 `if (response.status !== "ok") throw error` is undone although it may recover, and `if (!response.isAccepted) throw error` is kept although it may fail. No fix exists. Two executions of either program
 are identical until the turn is saved, and need opposite decisions; the first three options above are the ways to decide later.
 
-**Tests.** `RefundTest`: the cases from `recoverWithResponseAsId` to `refuseAfterSettlingOtherBranch`, `refundUnlessNumericKey`, `reportsOutcomeThatContradictsRecoveryCheck`,
-and the expected failures `keepsChangesIfRecoveryDependsOnValueOfResponse` and `undoesChangesIfFailureDependsOnValueOfResponse`.
+The check cannot tell another branch's next `await` from one after the join. `await Promise.allSettled([loot(), awaitTwice()]); refuse()` therefore keeps the credit, with a dead letter; 0.3.0 undid it.
+Running on to the failure undid it, but caused the silent loss above. `RecoveryOracleTest` accepts a dead letter for these programs, and requires the credit if the handler awaits after the join.
+
+Undone changes are not listed if the handler recovers and then fails without having begun to wait in the turn that ended its cleanups, as when it only waits for an earlier branch or its next call is withheld.
+That failure looks like the one which the check has predicted.
+
+**Tests.** `RefundTest`: the cases from `recoverWithResponseAsId` to `emitInvalidValueInCatch`, `keepsChangesOfHandledErrorBesideOtherBranch`, `refundUnlessNumericKey`, `reportsOutcomeThatContradictsRecoveryCheck`,
+and the expected failures `keepsChangesIfRecoveryDependsOnValueOfResponse`, `undoesChangesIfHandlerRefusesAfterSettlingOtherBranch`, `reportsUndoneChangesIfHandlerFailsAfterEarlierBranch` and `undoesChangesIfFailureDependsOnValueOfResponse`.

@@ -21,3 +21,5 @@ Knowing that the callee has changed its state would not help: `await reserve(); 
 **Tests.** `RefundTest`: `reportsUndoneRefundOutsideCleanup`, the cases from `refundOutsideCleanup` to `refuseBesideDeliveryInFinally`, and the expected failure `reportsCreditThatRefusalUndoes`.
 
 The first version also compared array lengths. A load of correct programs then got dead letters, so an undone `push` is no longer reported; see `refuseAfterReplacingElement`.
+The same load later got one such letter in 3,555 handlers, for a number that a failed turn had increased by 0.5. `x = 0.5; await y; x = 1; refuse()` with an initial 1 makes the same writes as a payment and its refund,
+so removing that letter would make the lost refund silent. See the expected failure `reportsNoUndoneAssignmentOfEarlierValue`.

@@ -38,6 +38,8 @@ final class CompensationFilter {
   private static final Pattern JSON_NUMBER =
       Pattern.compile("(?<=^|[:,\\[])-?(\\d+(?:\\.\\d+)?(?:e[+-]?\\d+)?)(?=$|[,\\]}])");
 
+  static final String CAUGHT_ERROR_PREFIX = "those before the caught ";
+
   final Compensations compensations;
   private final Step step;
 
@@ -323,9 +325,8 @@ final class CompensationFilter {
     if (step.isHandlerFinished()) {
       reportLostChanges();
     }
-    if (step.result != null && compensations.undoneError != null) {
-      step.getReport()
-          .addFinding(Outcome.UNDONE, "those before the caught " + compensations.undoneError);
+    if (compensations.undoneError != null && step.hasSucceeded()) {
+      step.getReport().addFinding(Outcome.UNDONE, CAUGHT_ERROR_PREFIX + compensations.undoneError);
     }
   }
 

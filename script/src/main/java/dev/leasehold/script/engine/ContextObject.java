@@ -37,6 +37,9 @@ final class ContextObject {
   private static final PropertyKey ID = new PropertyKey("id");
   private static final PropertyKey TO = new PropertyKey("to");
 
+  /** Replaces an ID from an assumed result, in a step that is undone. */
+  private static final String ASSUMED_OBJECT_ID = "assumed/1";
+
   private ContextObject() {}
 
   static Object create(Realm realm, Supplier<Step> steps) {
@@ -313,6 +316,9 @@ final class ContextObject {
   }
 
   private static String requireObjectId(String name, Object value) {
+    if (NativeFunction.isAssumedResult(value)) {
+      return ASSUMED_OBJECT_ID;
+    }
     String objectId = Values.asString(value);
     if (objectId == null || !ObjectIds.isValid(objectId)) {
       throw Values.createTypeError(

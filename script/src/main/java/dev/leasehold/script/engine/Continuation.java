@@ -71,6 +71,9 @@ final class Continuation {
   /** Whether the handler has awaited outside cleanups since {@link #assumedHandledError}. */
   boolean hasRecovered;
 
+  /** The {@link Compensations#undoneError} after which the handler has awaited outside cleanups. */
+  @Nullable String recoveredUndoneError;
+
   final SavedAmounts savedAmounts = new SavedAmounts();
 
   /** A call, creation, destruction or exchange that the handler began. */

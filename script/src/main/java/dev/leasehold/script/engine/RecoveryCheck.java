@@ -8,6 +8,7 @@ import dev.leasehold.script.graal.Promises;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Searches for a run in which a handler survives the errors that wait in its cleanups. The step,
@@ -41,34 +42,44 @@ final class RecoveryCheck {
     step.hostAccess.suppressOutput();
     boolean hasLeftCleanups = false;
     while (!cleanupIndexes.isEmpty() && canContinue()) {
-      int firstEffectIndex = tracker.effects.size();
-      Integer index = continuation.selectNextOperation(cleanupIndexes.stream());
-      cleanupIndexes.remove(/* element */ index);
-      completeOperation(index);
-      for (var effect : tracker.effects.subList(firstEffectIndex, tracker.effects.size())) {
-        if (!step.hostAccess.describeEffect(effect.index()).beginsOperation()) {
-          continue;
-        }
-        if (effect.origin().isCleanup()) {
-          cleanupIndexes.add(effect.operationIndex());
-        } else {
-          hasLeftCleanups = true;
-        }
+      hasLeftCleanups |= completeOperation(cleanupIndexes.stream(), cleanupIndexes);
+    }
+    while (!hasLeftCleanups || !cleanupIndexes.isEmpty() || hasOpenError()) {
+      if (!(isWaiting() || hasOpenError())
+          || continuation.outstandingCount == 0
+          || !canContinue()) {
+        return !isWaiting() && !hasOpenError();
       }
+      // A cleanup, or the code that receives the error, waits for another branch.
+      hasLeftCleanups = completeOperation(continuation.streamOutstandingIndexes(), cleanupIndexes);
     }
-    if (hasLeftCleanups && cleanupIndexes.isEmpty() && !hasOpenError()) {
-      return true;
-    }
-    // A cleanup, or the code that receives the error, waits for another branch.
-    while ((isWaiting() || hasOpenError()) && continuation.outstandingCount > 0 && canContinue()) {
-      completeOperation(continuation.selectNextOperation(continuation.streamOutstandingIndexes()));
-    }
-    return !isWaiting() && !hasOpenError();
+    return true;
   }
 
-  private void completeOperation(int operationIndex) {
+  /**
+   * Completes one of {@code candidateIndexes} and updates {@code cleanupIndexes}. Returns whether
+   * code outside cleanups has begun an operation.
+   */
+  private boolean completeOperation(
+      Stream<Integer> candidateIndexes, List<Integer> cleanupIndexes) {
+    List<ChangeTracker.Effect> effects = requireNonNull(step.hostAccess.tracker).effects;
+    int firstEffectIndex = effects.size();
+    Integer index = step.continuation.selectNextOperation(candidateIndexes);
+    cleanupIndexes.remove(/* element */ index);
     completedCount++;
-    step.assumeSuccess(operationIndex);
+    step.assumeSuccess(index);
+    boolean hasLeftCleanups = false;
+    for (var effect : effects.subList(firstEffectIndex, effects.size())) {
+      if (!step.hostAccess.describeEffect(effect.index()).beginsOperation()) {
+        continue;
+      }
+      if (effect.origin().isCleanup()) {
+        cleanupIndexes.add(effect.operationIndex());
+      } else {
+        hasLeftCleanups = true;
+      }
+    }
+    return hasLeftCleanups;
   }
 
   private boolean canContinue() {

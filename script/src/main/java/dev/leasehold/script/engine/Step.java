@@ -245,16 +245,28 @@ final class Step implements StepTrace.Observer {
     if (undone && !hostAccess.isReplay() && !isFirstStep() && !needsReplacement()) {
       reportUndoneCleanups();
     }
-    if (continuation.assumedHandledError != null
-        && failure != null
-        && (!continuation.hasRecovered
-            || isSameError(failure.message(), continuation.assumedHandledError))
-        && !hadReplied
-        && !isExchangeCallback()
-        && !hostAccess.isReplay()
-        && !needsReplacement()) {
-      reportAssumedRecovery(continuation.assumedHandledError);
+    if (failure != null && !isExchangeCallback() && !hostAccess.isReplay() && !needsReplacement()) {
+      reportContradictedVerdict(failure.message());
     }
+  }
+
+  /** Reports the changes before an error if the real responses have led to another outcome. */
+  private void reportContradictedVerdict(String failureMessage) {
+    String savedError = continuation.assumedHandledError;
+    if (savedError != null
+        && (!continuation.hasRecovered || isSameError(failureMessage, savedError))) {
+      mergeFinding(CleanupReport.Outcome.SAVED, "those before " + savedError);
+    }
+    String undoneError = continuation.recoveredUndoneError;
+    if (undoneError != null && !isSameError(failureMessage, undoneError)) {
+      mergeFinding(
+          CleanupReport.Outcome.UNDONE, CompensationFilter.CAUGHT_ERROR_PREFIX + undoneError);
+    }
+  }
+
+  /** Returns whether the step has a result, or ends the code after the reply without an error. */
+  boolean hasSucceeded() {
+    return result != null || (hadReplied && failure == null && isHandlerFinished());
   }
 
   /** Ignores the stack traces, which grow when an error is thrown again. */
@@ -262,15 +274,15 @@ final class Step implements StepTrace.Observer {
     return firstMessage.lines().findFirst().equals(secondMessage.lines().findFirst());
   }
 
-  /** Reports the saved changes before an error from which the handler may not have recovered. */
-  private void reportAssumedRecovery(String errorMessage) {
-    CleanupReport savedChanges = new CleanupReport(this, tree);
-    savedChanges.addFinding(CleanupReport.Outcome.SAVED, "those before " + errorMessage);
+  /** Adds to the dead letter after the step's own report is complete. */
+  private void mergeFinding(CleanupReport.Outcome outcome, String text) {
+    CleanupReport addition = new CleanupReport(this, tree);
+    addition.addFinding(outcome, text);
     unhandledFailure =
         unhandledFailure != null
                 && StepResult.AMBIGUOUS_CLEANUP_REASON.equals(unhandledFailure.reason())
-            ? CleanupFilter.mergeReport(unhandledFailure, savedChanges.toFailure())
-            : CleanupFilter.mergeReport(savedChanges.toFailure(), unhandledFailure);
+            ? CleanupFilter.mergeReport(unhandledFailure, addition.toFailure())
+            : CleanupFilter.mergeReport(addition.toFailure(), unhandledFailure);
   }
 
   /** Returns whether the step is a {@link CancellationProbe}. */
@@ -627,6 +639,29 @@ final class Step implements StepTrace.Observer {
     if (hostAccess.compensationFilter != null && !undone) {
       continuation.compensations = hostAccess.compensationFilter.compensations;
     }
+    trackUndoneError();
+  }
+
+  /** A result or a failure decides whether an undone error is reported, so later steps do not. */
+  private void trackUndoneError() {
+    Compensations compensations = continuation.compensations;
+    if (compensations == null || isExchangeCallback()) {
+      return;
+    }
+    if (result != null || failure != null) {
+      compensations.undoneError = null;
+      continuation.recoveredUndoneError = null;
+    } else if (!undone && StepInput.findSummary(input) == null && hasLeftCleanups()) {
+      continuation.recoveredUndoneError = compensations.undoneError;
+    }
+  }
+
+  /** Returns whether the cleanups have ended in this step, and other code has begun to wait. */
+  private boolean hasLeftCleanups() {
+    return resumesCleanup
+        && !listNewOperations().isEmpty()
+        && continuation.operations.stream()
+            .noneMatch(operation -> operation != null && operation.isInCleanup);
   }
 
   /**
@@ -637,11 +672,7 @@ final class Step implements StepTrace.Observer {
         && saved.history().verdict() == RunHistory.Verdict.HANDLED) {
       continuation.assumedHandledError = saved.failure().message();
       continuation.hasRecovered = false;
-    } else if (continuation.assumedHandledError != null
-        && resumesCleanup
-        && !listNewOperations().isEmpty()
-        && continuation.operations.stream()
-            .noneMatch(operation -> operation != null && operation.isInCleanup)) {
+    } else if (continuation.assumedHandledError != null && hasLeftCleanups()) {
       continuation.hasRecovered = true;
     }
   }

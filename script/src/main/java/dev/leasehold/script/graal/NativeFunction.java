@@ -78,7 +78,7 @@ public final class NativeFunction extends FunctionCode {
   }
 
   /** See {@code createAssumedResult} in runtime.js. */
-  private static boolean isAssumedResult(Object value) {
+  public static boolean isAssumedResult(Object value) {
     return value instanceof JSProxyObject proxy
         && proxy.getProxyHandler() instanceof JSOrdinaryObject handler
         && JSObject.hasOwnProperty(handler, ASSUMED_RESULT_MARKER);

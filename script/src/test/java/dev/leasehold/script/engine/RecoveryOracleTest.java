@@ -9,14 +9,16 @@ import dev.leasehold.script.engine.ConservationFuzzer.Reference;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
- * Mints, throws and awaits in a {@code finally}, under each form of {@code catch}. The only oracle
- * is whether the program succeeds as plain JavaScript: the mint must stay exactly then. A dead
- * letter excuses a difference only if the program can succeed and decides by a response.
+ * Mints, throws and awaits in a {@code finally}, under each form of {@code catch}. The mint must
+ * stay exactly if the program succeeds as plain JavaScript, or awaits after {@code
+ * Promise.allSettled} has handled the error. A dead letter excuses a difference only if a {@code
+ * catch} decides by a response, or if the program fails directly after {@code Promise.allSettled}.
  */
 @Tag("compiler")
 class RecoveryOracleTest {
@@ -28,6 +30,7 @@ class RecoveryOracleTest {
       const handle = async (error) => { %s; };
       %s;
       """;
+  private static final Pattern AWAITING_HANDLER = Pattern.compile("const handle = .*await ");
   private static final List<String> STARTS = List.of("", "await ask()");
   private static final List<String> CLEANUPS =
       List.of("await earlier", "(await ask()).status.trim()");
@@ -79,12 +82,16 @@ class RecoveryOracleTest {
     for (int index = 0; index < bodies.size(); index++) {
       TestObject object = new TestObject(release, ReloadMode.NEVER);
       Failure failure = object.run(HandlerKind.METHOD, "run" + index, "{}").failure();
+      boolean isSettled = bodies.get(index).contains("allSettled");
+      boolean awaitsAfterJoin = isSettled && AWAITING_HANDLER.matcher(bodies.get(index)).find();
+      boolean keepsMint = successes.get(index) || awaitsAfterJoin;
       boolean dependsOnResponse = !successes.get(index).equals(successes.get(index ^ 1));
-      if (!dependsOnResponse || object.listAmbiguousCleanups().isEmpty()) {
+      boolean mayDiffer = isSettled ? !keepsMint : dependsOnResponse;
+      if (!mayDiffer || object.listAmbiguousCleanups().isEmpty()) {
         assertions
             .assertThat(object.call("sumGold"))
             .as("%s%s %s", bodies.get(index), failure, object.unhandledFailures)
-            .isEqualTo(successes.get(index) ? "50" : "0");
+            .isEqualTo(keepsMint ? "50" : "0");
       }
     }
     assertions.assertAll();

@@ -105,7 +105,12 @@ class RefundTest {
     "throwTypeErrorAfterResponse, 100",
     "refuseAfterEarlierOperation, 100",
     "refuseAfterRecursionOnResponse, 100",
-    "refuseAfterSettlingOtherBranch, 100",
+    "emitFieldOfResponse, 150",
+    "sendFieldOfResponse, 150",
+    "emitToFieldOfResponse, 150",
+    "callWithFieldOfResponse, 150",
+    "catchCallToResponse, 150",
+    "emitInvalidValueInCatch, 100",
     "failBranchesInOneTurn, 100",
     "timeOutAfterLosingRace, 101",
     "settleBranchesAfterFailure, 200"
@@ -343,6 +348,10 @@ class RefundTest {
     "recoverUnlessBanned, undone",
     "recoverWithRecursionOnResponse, undone",
     "recoverWithoutEarlierCall, undone",
+    "recoverAfterReply, undone",
+    "recoverAndRefuseLater, undone",
+    "failAfterReply, saved",
+    "refuseAfterSettlingOtherBranch, saved",
     "failIfFallbackIsDeclined, saved"
   })
   void reportsOutcomeThatContradictsRecoveryCheck(String name, String expectedOutcome) {
@@ -350,6 +359,52 @@ class RefundTest {
         .last()
         .asString()
         .containsPattern(expectedOutcome + ": those before (the caught )?TypeError");
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({"refuseAfterJoinAndWait", "refuseAfterCatchInBranch"})
+  void keepsChangesOfHandledErrorBesideOtherBranch(String name) {
+    assertThat(runCase(name, "balance").call("getTotal")).isEqualTo("150");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Changes stay if another branch awaits again before the handler fails",
+      withExceptions = AssertionError.class)
+  void undoesChangesIfHandlerRefusesAfterSettlingOtherBranch() {
+    assertThat(runCase("refuseAfterSettlingOtherBranch", "balance").call("getTotal"))
+        .isEqualTo("100");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An undone increase that equals a saved decrease by chance is reported as a refund",
+      withExceptions = AssertionError.class)
+  void reportsNoUndoneAssignmentOfEarlierValue() {
+    assertThat(runCase("refuseAfterRestoringLevel", "balance").listAmbiguousCleanups()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A recovery is not noticed if the handler then only waits for an earlier operation",
+      withExceptions = AssertionError.class)
+  void reportsUndoneChangesIfHandlerFailsAfterEarlierBranch() {
+    TestObject object = new TestObject(release, mode);
+    object.start(
+        HandlerKind.METHOD,
+        "runCase",
+        formatArguments("recoverAndRefuseAfterEarlierBranch", "balance"));
+    // The sleep has index 0 and ends after the three calls.
+    for (int index : new int[] {1, 1, 1, 0}) {
+      object.completeOperation(index);
+    }
+    assertThat(object.listAmbiguousCleanups()).isNotEmpty();
+  }
+
+  @Test
+  void undoesChangesIfHandlerRefusesAfterForwardingResponse() {
+    assertThat(runCase("refuseAfterForwardingResponse", "balance").call("getTotal"))
+        .isEqualTo("100");
   }
 
   @Test

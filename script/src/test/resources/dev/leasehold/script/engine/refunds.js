@@ -58,6 +58,11 @@ async function lootAndThrow(ctx, add) {
     await wait(ctx);
   }
 }
+/** Recovers from `lootAndThrow`, and passes an ID from a call's response to `forwardId`. */
+const forwardResponseId = (ctx, add, forwardId) =>
+  lootAndThrow(ctx, add).catch(async () => {
+    await forwardId((await ctx.call("echo/1", "echo", { id: "echo/2" })).id);
+  });
 /** Recovers from `lootAndThrow` if `isAccepted` holds for a call's `response`. */
 const recoverIf = (ctx, add, response, isAccepted) =>
   lootAndThrow(ctx, add).catch(async (error) => {
@@ -689,6 +694,42 @@ const CASES = {
     Promise.allSettled([lootAndThrow(ctx, add), sleep(ctx).then(() => sleep(ctx))]).then(() => refuse("no")),
   recoverBesideOtherBranch: (ctx, add) =>
     Promise.allSettled([lootAndThrow(ctx, add), sleep(ctx).then(() => sleep(ctx))]).then(() => {}),
+  async refuseAfterJoinAndWait(ctx, add) {
+    await Promise.allSettled([lootAndThrow(ctx, add), sleep(ctx).then(() => sleep(ctx))]);
+    await wait(ctx);
+    refuse("no");
+  },
+  async refuseAfterCatchInBranch(ctx, add) {
+    await Promise.all([lootAndThrow(ctx, add).catch(() => {}), sleep(ctx).then(() => sleep(ctx))]);
+    await wait(ctx);
+    refuse("no");
+  },
+  emitFieldOfResponse: (ctx, add) => forwardResponseId(ctx, add, (id) => ctx.emit("failed", { id })),
+  sendFieldOfResponse: (ctx, add) => forwardResponseId(ctx, add, (id) => ctx.send([id], "echo", { ids: [id] })),
+  emitToFieldOfResponse: (ctx, add) => forwardResponseId(ctx, add, (id) => ctx.emit("failed", {}, { to: id })),
+  callWithFieldOfResponse: (ctx, add) => forwardResponseId(ctx, add, (id) => ctx.call("echo/1", "echo", { id })),
+  catchCallToResponse: (ctx, add) => forwardResponseId(ctx, add, (id) => ctx.call(id, "echo").catch(() => {})),
+  refuseAfterForwardingResponse: (ctx, add) => CASES.callWithFieldOfResponse(ctx, add).then(() => refuse("no")),
+  emitInvalidValueInCatch: (ctx, add) => forwardResponseId(ctx, add, () => ctx.emit("failed", { id: NaN })),
+  recoverAfterReply: (ctx, add) => void CASES.recoverIfStatusMatches(ctx, add),
+  failAfterReply: (ctx, add) => void CASES.failIfFallbackIsDeclined(ctx, add),
+  async recoverAndRefuseLater(ctx, add) {
+    await CASES.recoverIfStatusMatches(ctx, add);
+    await sleep(ctx);
+    refuse("no");
+  },
+  async recoverAndRefuseAfterEarlierBranch(ctx, add) {
+    const earlier = sleep(ctx);
+    await CASES.recoverIfStatusMatches(ctx, add);
+    await earlier;
+    refuse("no");
+  },
+  async refuseAfterRestoringLevel(ctx) {
+    ctx.state.level = 0.5;
+    await wait(ctx);
+    ctx.state.level = 1;
+    refuse("no");
+  },
   recoverAfterEarlierOperation(ctx, add) {
     const response = wait(ctx);
     const cooldown = sleep(ctx);
