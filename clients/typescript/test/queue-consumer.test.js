@@ -163,3 +163,20 @@ for (const [failure, onError] of Object.entries({
     assert.match(String(logError.mock.calls.at(-1)?.arguments), /defect in onError/);
   });
 }
+
+test("is expected to fail: claims while a response awaits an unreachable caller", async (context) => {
+  const handleClaim = createServiceHandler({ verify: () => true });
+  const { calls, answerClaim } = await startConsumer(context, (callQueue, ...rest) =>
+    handleClaim(
+      (method, args) => {
+        const reply = callQueue(method, args);
+        return method === "respond" ? new Promise(() => {}) : reply;
+      },
+      ...rest,
+    ),
+  );
+  await answerClaim(0, { from: 0, to: 1 });
+  assert.equal(calls.respond.length, 1);
+  // See journal/unreachable-callers-stall-service.md.
+  assert.throws(() => assert.equal(calls.claim.length, 2), assert.AssertionError);
+});
