@@ -25,3 +25,4 @@ of that period from a deleted one, so both are refused. An export of 0.3.0 or ea
 Neither does the stored data of those versions, so it also remains after an upgrade, until the world is exported and imported with that option.
 
 **Tests.** `CorrectedClockTest`, `ImportSessionTest` and `CallTableTest.consumesNoIdTwiceWhileTheWatermarkMovesBothWays`.
+`CallTableTest.acceptsNewIdAfterAnUpgradeFromClocksThatWereAhead` is expected to fail.

@@ -18,6 +18,7 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CallTableTest {
   private static final long NOW_MILLIS = 1_800_000_000_000L;
@@ -46,6 +47,28 @@ class CallTableTest {
         assertThat(restarted.findCall(permanent).reply()).containsExactly(1);
         assertThat(restarted.finishCall(running, new byte[0])).isNotNull();
       }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "Formats 1 to 3 do not say which call IDs were deleted, so all time below their watermark stays expired",
+      withExceptions = AssertionError.class)
+  void acceptsNewIdAfterAnUpgradeFromClocksThatWereAhead(@TempDir Path directory)
+      throws IOException {
+    try (DatabaseOptions options = new DatabaseOptions();
+        GroupDatabase database = GroupDatabase.open(directory, null, options);
+        StorageView emptyView = database.createView(_ -> {})) {
+      CallTable table =
+          createTable(
+              emptyView,
+              new CallTable.Row(NOW_MILLIS + Duration.ofDays(1).toMillis(), 0, Map.of()));
+
+      table.lowerWatermark(table.createLowering(NOW_MILLIS - CallIds.RETENTION_MILLIS));
+
+      assertThat(table.isExpired(createIdentity(CallIds.createUuidV7(NOW_MILLIS, new Random(1)))))
+          .isFalse();
     }
   }
 
