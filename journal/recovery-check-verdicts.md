@@ -49,4 +49,5 @@ Undone changes are not listed if the handler recovers and then fails without hav
 That failure looks like the one which the check has predicted.
 
 **Tests.** `RefundTest`: the cases from `recoverWithResponseAsId` to `emitInvalidValueInCatch`, `keepsChangesOfHandledErrorBesideOtherBranch`, `refundUnlessNumericKey`, `reportsOutcomeThatContradictsRecoveryCheck`,
-and the expected failures `keepsChangesIfRecoveryDependsOnValueOfResponse`, `undoesChangesIfHandlerRefusesAfterSettlingOtherBranch`, `reportsUndoneChangesIfHandlerFailsAfterEarlierBranch` and `undoesChangesIfFailureDependsOnValueOfResponse`.
+and the expected failures `keepsChangesIfRecoveryDependsOnValueOfResponse`, `undoesChangesIfHandlerRefusesAfterSettlingOtherBranch`, `reportsUndoneChangesIfHandlerFailsAfterEarlierBranch`,
+`reportsNoHandledErrorBesideOtherBranch` and `undoesChangesIfFailureDependsOnValueOfResponse`.

@@ -402,6 +402,14 @@ class RefundTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A failure after a handled error and a wait for another branch gets a dead letter",
+      withExceptions = AssertionError.class)
+  void reportsNoHandledErrorBesideOtherBranch() {
+    assertThat(runCase("refuseAfterJoinAndWait", "balance").listAmbiguousCleanups()).isEmpty();
+  }
+
+  @Test
   void undoesChangesIfHandlerRefusesAfterForwardingResponse() {
     assertThat(runCase("refuseAfterForwardingResponse", "balance").call("getTotal"))
         .isEqualTo("100");
