@@ -144,19 +144,23 @@ One file per decision, with its options, numbers and failures. Start with [the i
 - [Colliding JSON keys stopped Java consumers and commands](colliding-json-keys.md)
 - [A quarantined object kept deciding exchanges](commit-in-quarantine.md)
 - [A worker without its compression library neither started nor exited](compression-library-load.md)
+- [A congested caller stopped a service for everyone](congested-caller-stops-service.md)
 - [A client's lost connections used up its player's limit](connection-limit-after-reconnects.md)
 - [The console called twice on a double click, and showed running workers as down](console-double-click.md)
 - [After an import, `requires` refused unchanged items](content-version-in-exports.md)
 - [Pages that contradicted each other](contradictory-documentation.md)
 - [After the store's clocks were set back, all new call IDs were expired](corrected-clock-refuses-calls.md)
+- [An exhausted creation limit delayed `onDisconnect`, and its end woke nothing](creation-limit-holds-timers.md)
 - [`ConvertTo<T>()` dropped keys that begin with `$`](csharp-metadata-keys.md)
 - [The C# client merged keys with unpaired surrogates](csharp-surrogates-in-results.md)
 - [The C# client merged IDs with unpaired surrogates](csharp-unpaired-surrogates.md)
 - [A damaged manifest kept a replica down](damaged-manifest.md)
 - [Debug logging blocked every snapshot transfer](debug-log-blocks-snapshots.md)
 - [A deployment hid failed migrations](deploy-hides-failed-migrations.md)
+- [A deployment removed the method of a message that waited for a creation](deploy-misses-deferred-messages.md)
 - [Overlapping deposits starved a withdrawal](deposits-starve-withdrawal.md)
 - [Only the first failed branch of `Promise.all` was undone](discarded-branch-errors.md)
+- [A repaired object stayed in `quarantine list`](edit-keeps-migration-failure.md)
 - [`object edit` kept a `stateVersion` that the type no longer had](edit-state-version.md)
 - [`object edit` dropped a suspended handler's changes](edit-under-suspended-handler.md)
 - [A thread leaked when an election met a failed write](election-thread-leak.md)
@@ -174,8 +178,9 @@ One file per decision, with its options, numbers and failures. Start with [the i
 - [A timed-out first call of a method was not listed by `trace`](first-timeout-not-listed.md)
 - [Backlogs could fill the followers' disks](followers-disk-space.md)
 - [A retry advised `--force` for a letter that cannot be retried](force-advice-for-report.md)
-- [A forced collection outlasts the lease (open)](forced-collection-outlasts-lease.md)
+- [A forced collection outlasted the lease](forced-collection-outlasts-lease.md)
 - [A commit that was ended by force left its object unusable](forced-commit-stuck.md)
+- [A full message storage refused repairs and acknowledgements](full-storage-refuses-repairs.md)
 - [A worker with a slow clock answered no player](gateway-clock.md)
 - [A group that started before a topic's first entry was not stored](group-before-first-entry.md)
 - [An error that the handler caught still undid changes](handled-error-undone.md)
@@ -187,15 +192,17 @@ One file per decision, with its options, numbers and failures. Start with [the i
 - [HTTPS served a certificate that the node had refused](https-certificate-renewal.md)
 - [Idle objects made correct handlers fail with "cannot grow"](idle-objects-limit-growth.md)
 - [The release of idle objects abandoned their snapshots](idle-release-abandons-snapshot.md)
+- [Existing players could not connect while `import` checked its file](import-check-blocks-sessions.md)
 - [`import` accepted timers that cannot run](import-checks-timers.md)
 - [An imported item named a destroyed holder](import-into-destroyed-holder.md)
 - [`import` skipped a feed that the target had used](import-of-existing-queue.md)
 - [Removing `"ticking":false` from an export did not start the ticks](import-of-restarted-ticks.md)
 - [`import` skipped an object that never existed](import-of-undecided-creation.md)
 - [`import` refused a world with an object that a rollback had not reversed](import-of-unreversed-object.md)
-- [`import` refuses some objects that are within the limits](import-of-very-large-objects.md)
+- [`import` refused some objects that were within the limits](import-of-very-large-objects.md)
 - [A call created an object ahead of a stalled import](import-phase-expiry.md)
 - [A deployment during an import skipped migrations](import-pins-its-release.md)
+- [After an import, a connected subscriber got events twice](import-repeats-events.md)
 - [A store node read all the input that arrived](input-without-budget.md)
 - [`inspect` of a large state failed its executor](inspect-fails-executor.md)
 - [`inspect` refused an object within the limits](inspect-of-long-lists.md)
@@ -214,6 +221,7 @@ One file per decision, with its options, numbers and failures. Start with [the i
 - [Leads](leads.md)
 - [Leases under bursts: not reproduced on one machine](leases-under-bursts.md)
 - [A leg without a hook changed what another exchange's hook had read](leg-without-hook-passes-hook.md)
+- [Objects without a backlog reduced a busy object's share](light-objects-starve-busy-object.md)
 - [Loading objects exhausted a worker's heap](load-exhausts-worker-heap.md)
 - [The limit on loads declined an object within the limits](load-limit-declines-large-object.md)
 - [The reply of a call that ran for over 10 minutes could not be fetched](long-call-loses-reply.md)
@@ -223,14 +231,17 @@ One file per decision, with its options, numbers and failures. Start with [the i
 - [Messages to a new item were lost after a reload](message-after-create.md)
 - [A waiting migration revived a rolled-back release](migration-wait-revives-old-release.md)
 - [A destroyed object could mint](mint-after-destruction.md)
-- [Mono changes the last digit of some doubles](mono-double-conversion.md)
+- [Mono changed the last digit of some doubles](mono-double-conversion.md)
 - [An export turned `-0` into `0`](negative-zero-in-exports.md)
 - [A service turned a nested call's non-final refusal into a final one](nested-refusal-became-final.md)
+- [`export --omit-open-work` left out the runtime's own steps](omitted-work-of-the-runtime.md)
 - [A type with only `onDisconnect` lost it silently](on-disconnect-only-no-dead-letter.md)
 - [An `onError` that threw ended a JavaScript consumer](on-error-ends-consumer.md)
 - [One slow clock set the world's time](one-slow-store-clock.md)
+- [Chains from another executor fail an object's other calls (open)](overload-by-remote-chains.md)
 - [An overload by nested calls rejected an unrelated method](overload-rejects-wrong-function.md)
 - [Paused ticks ran after a failover, and a pause dropped late ticks](paused-ticks-catch-up.md)
+- [An earlier exchange's hooks counted toward the next one's CPU limit](pending-hooks-use-cpu-limit.md)
 - [A plan created the ledger feed as an item](plan-creates-runtime-object.md)
 - [An endless plan used up no overrun budget](plan-overrun-no-budget.md)
 - [A player created objects other than its own](player-creates-other-object.md)
@@ -245,11 +256,16 @@ One file per decision, with its options, numbers and failures. Start with [the i
 - [The rate limit ended a session](rate-limit-ended-session.md)
 - [The trade window recipe accepted a future version](recipe-future-version.md)
 - [The quest recipe never paid a hero who could not receive](recipe-quest-reward-lost.md)
+- [A reconnect behind a backlog runs both session hooks](reconnect-behind-backlog.md)
 - [Sends after an accepted data loss were dropped](recover-drops-new-sends.md)
+- [A dead survivor of `node recover` made every election a restore](recover-flag-outlives-node.md)
 - [After `node recover`, sessions stayed open without a client](recover-keeps-session.md)
+- [After `node recover`, exchanges kept reservations and quarantined their objects](recover-leaves-exchanges-open.md)
+- [After `node recover`, a deferred settlement was applied without end](recover-loops-settlement.md)
 - [After `node recover`, subscribers got old events again](recover-repeats-events.md)
 - [Event numbers were reused after an accepted data loss](recover-reuses-event-numbers.md)
 - [After `node recover`, a call got another call's response](recover-reuses-handler-ids.md)
+- [After `node recover`, shards kept different settings under one version](recover-settings-versions.md)
 - [After `node recover`, a lost segment stopped its feed](recover-stops-feed.md)
 - [The check for a handled error gave wrong verdicts](recovery-check-verdicts.md)
 - [A recovery during a change of settings reported no restore to feeds](recovery-omitted-feed-restore.md)
@@ -259,18 +275,25 @@ One file per decision, with its options, numbers and failures. Start with [the i
 - [A due refund to an array element was lost](refund-to-array-element-lost.md)
 - [A flag in the state hid a false refund](refund-under-state-flag.md)
 - [A retry loop blocked its executor](refusal-loop-blocks-executor.md)
+- [A shard discarded its events for settings that it refused](refused-settings-discard-events.md)
+- [A reload quarantined an object with contended exchanges](reload-quarantines-busy-shop.md)
 - [Each reload appended another snapshot](reload-repeats-snapshot.md)
 - [An item that exchanges kept requiring ran nothing](relocked-item-starves.md)
+- [`node remove` waited for a node with a full disk](remove-waits-for-full-disk.md)
 - [`node remove` waited for another node that was down](remove-waits-for-other-node.md)
 - [A removed container was logged whole in every turn](removed-container-rewrites.md)
 - [Ticks ran for a period without a `tick` function](removed-tick-runs-after-restart.md)
 - [An object of a removed type gave away anything](removed-type-skips-hooks.md)
 - [Two removed voters never reconnected](removed-voters-never-reconnect.md)
+- [A repeated `import` undid an operator's changes](repeated-import-of-export.md)
 - [One handler's replay stopped its executor](replay-in-slices.md)
 - [An upgrade failed a handler that had stored an error's text](replay-modes.md)
 - [`requires` refused an object's own version](requires-refuses-own-version.md)
+- [A rerun of one branch failed another branch's exchange](rerun-fails-sibling-exchange.md)
 - [A rerun drew new random numbers](rerun-new-random.md)
 - [A resend got the failure of an earlier attempt](resend-gets-old-failure.md)
+- [Fault tests failed on two slow cores](restart-on-slow-cores.md)
+- [A restore reused the versions that `requires` checks](restore-reuses-versions.md)
 - [Retries with large saved replies ended store nodes](retried-replies-heap.md)
 - [A retry missed its outcome after the method became a query](retry-after-method-became-query.md)
 - [A retry refunded a payment that was undone](retry-refunded-undone-payment.md)
@@ -282,32 +305,42 @@ One file per decision, with its options, numbers and failures. Start with [the i
 - [A second entry of an identity provider was never used](second-provider-entry.md)
 - [After an upgrade from 0.1.0, new sends could overtake old ones](send-overtakes-format-1-backlog.md)
 - [A service's handler started after its request's timeout](service-request-after-timeout.md)
+- [Service responses kept an object locked for good](service-responses-deadlock-lock.md)
+- [Overlapping session hooks delay a migration](session-hooks-delay-migration.md)
 - [No craft succeeded in some simulator seeds](simulated-craft-coverage.md)
 - [Simulated followers never lagged](simulated-follower-lag.md)
 - [Elections that never ended on slow disks](slow-disk-elections.md)
 - [Slow hooks over many legs stalled an executor](slow-hooks-stall-executor.md)
+- [A provider that needed over 2 s gave no keys](slow-key-provider.md)
 - [A key set that arrived slowly blocked all later fetches](slow-key-set.md)
 - [A slow first start advised `--accept-data-loss`](slow-start-advises-data-loss.md)
 - [A client with a slow token function never connected](slow-token-function.md)
 - [One slow turn stalled an executor once for every busy object](slow-turn-multiplies-stall.md)
 - [One chunk of a snapshot had no size limit](snapshot-chunk-exceeds-frame.md)
 - [Sending a snapshot allocated 500 times its size](snapshot-copy-garbage.md)
+- [A third canary returned a waiting object to the base release](stacked-canaries.md)
 - [Long turns starved other objects and functions](starvation-under-overload.md)
 - [A throw did not undo `ctx.state = ...`](state-assignment-not-undone.md)
 - [A reconnect ended some of a player's subscriptions](subscription-quota-after-reconnect.md)
 - [`createTestWorld` accepted calls that a gateway refuses](test-world-call-checks.md)
 - [`crypto` ignored the test world's seed](test-world-secure-random.md)
+- [`skipTicks` held the timers of imported objects](test-world-skips-imported-timer.md)
 - [`import` changed an export's tick flags](tick-flags-in-exports.md)
 - [A stored time counted as an amount](timestamp-counted-as-amount.md)
 - [A removed key's token still ran a request](token-check-at-request-body.md)
 - [A token with an extreme `exp` or `nbf` was accepted](token-time-overflow.md)
 - [Leadership did not move while a new voter caught up](transfer-during-voter-change.md)
+- [`node remove` lowered the turn limit until the next election](turn-limit-after-node-remove.md)
 - [An unawaited sleep stopped an object's ticks](unawaited-sleep-blocks-ticks.md)
 - [A throw silently undid a refund or a credit](undone-refund-unreported.md)
+- [A cleanup's undone unlock had no dead letter](undone-unlock-unreported.md)
 - [Only one of several unhandled rejections was reported](unhandled-rejections-dropped.md)
 - [A misspelled setting was ignored](unknown-settings.md)
 - [Unpaired surrogates broke `import` and `inspect`](unpaired-surrogates-in-tools.md)
+- [Responses to unreachable callers stall a service](unreachable-callers-stall-service.md)
 - [One unsupported key kept a provider's withdrawn keys valid](unsupported-provider-key.md)
 - [An upgrade refunded a payment that 0.3.0 had undone](upgrade-refunded-undone-payment.md)
+- [A withheld call failed its handler without a dead letter](withheld-call-unreported.md)
 - [A withheld refund could not be paid](withheld-refund-lost.md)
+- [A withheld wait let a refused change be saved](withheld-wait-saved-refused-change.md)
 - [`deploy` ignored `leasehold.JSON` and `shop.JS`](world-files-in-upper-case.md)

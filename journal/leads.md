@@ -17,18 +17,21 @@ Models that read or tested the code reported these suspicions. A lead that prove
 | Limits through backup, export and import | 96 MiB of text, 128 levels, 1,000,000 items and 124 MiB of handlers passed. Not tried: 10,000 legs, 200,000 steps, a million long IDs |
 | Concurrent inspections of 30 MB end a small worker | Up to 20 did not, in one run. Their copies are outside any budget |
 | `RecoveringPeerTest` and `BadScriptTest` fail under load | The first timed out only in its cold start; the second passed 25 loaded runs |
+| Turns near the size limit on several shards exhaust a small store heap | With twelve objects on six shards and a restarted node, no process exited at 40 MiB. Most turns of 50 MiB passed the CPU limit. A paused follower was not tried |
+| A worker exits under turns of 40 MiB | None did in three slow, incomplete runs |
+| `import --cancel` keeps replies | By reading it must: the call may have changed other imported objects |
+| A burst of 28 MB of sends passes the CPU limit | It takes 0.5 to 1.25 s of user time, so the limit applies as documented |
+| After a recovery, a renewal keeps a session whose `close` is lost | The session ended after five outages of 8 to 61 s in the simulator |
+| Concurrent `node replace` commands hang | Seen once on a stalled machine; twelve further rounds finished |
 
-## From reading, not tried
+## From reading or seen once, not settled
 
-- `node recover` loses an initiator's part of an exchange: participants keep reservations and locks, and the initiator reuses the sequence number.
-- After a recovery, `NodeCoordinator.recoveringPeerNames` keeps a dead peer, so each election counts as a restore. `AdoptSettings` can give two settings one version.
-- `Backpressure.shouldRefuse` also refuses operators' writes and feed acknowledgements. A new voter with a full disk may block `node remove`.
-- Turns near the size limit on several shards, or with a paused follower, may exhaust a small store heap; one restarted node did under turns of 50 MiB. One worker exited under turns of 40 MiB.
-- An export that is imported on clocks that are ahead keeps new call IDs expired after their correction. Exports omit expired periods.
-- `export --omit-open-work` can omit a destroyed ID, a session's end or a feed segment. `import --cancel` releases a feed's segments and keeps replies.
-- A repeated `import` disables methods again. A restore reuses the versions that `requires` checks.
-- The check of queued messages misses one that waits for a `ctx.create`. Deployment checks may accept a migration above the turn limit.
-- An exhausted creation limit delays `onDisconnect`. Stacked canaries may return a waiting object to an older release.
-- Chains that begin on other executors can get an overloaded executor's unrelated calls rejected.
-- `RetryTest.acceptsUnlimitedTimeout` passes without its fix, and `fuzz-reference.js` copies the rules of `RecoveryCheck`.
-- Seen once: a generator's `finally` that awaits, unlocks and throws keeps the lock, unreported.
+- `AppendRegulator` allows 64 MiB per group, whatever the heap.
+- After `node recover`, a decided exchange whose acknowledgement is lost stays open at its initiator. It reserves nothing.
+- `import --dry-run` does not apply the store's size limit. An import in parts puts all timers into one part.
+- Two concurrent `node remove` commands each count the other's node as remaining.
+- After a restore or an import, a topic that is only consumed counts toward `maxQueueCount`.
+- A deferred rerun may fail a running exchange of its handler, if a lock delays the rerun.
+- If a cleanup continues in the failed turn's millisecond, a refund above `Date.now()` may pass as a deadline. `Cleanup.isUnconditionalSource` accepts `delete state.debts[key]`.
+- An error that is handled inside another cleanup got a needless dead letter. A `finally` with over 1,000 calls made a handled error count as unhandled.
+- On a saturated machine, a shard stalled for 72 s after a store's clock stepped back, and heartbeats were missed for two minutes.
