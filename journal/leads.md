@@ -23,6 +23,7 @@ Models that read or tested the code reported these suspicions. A lead that prove
 | A burst of 28 MB of sends passes the CPU limit | It takes 0.5 to 1.25 s of user time, so the limit applies as documented |
 | After a recovery, a renewal keeps a session whose `close` is lost | The session ended after five outages of 8 to 61 s in the simulator |
 | Concurrent `node replace` commands hang | Seen once on a stalled machine; twelve further rounds finished |
+| A chain of sends left no dead letter within 120 s | It had reached only 30,893 of its 50,000 hops |
 
 ## From reading or seen once, not settled
 
@@ -35,3 +36,4 @@ Models that read or tested the code reported these suspicions. A lead that prove
 - If a cleanup continues in the failed turn's millisecond, a refund above `Date.now()` may pass as a deadline. `Cleanup.isUnconditionalSource` accepts `delete state.debts[key]`.
 - An error that is handled inside another cleanup got a needless dead letter. A `finally` with over 1,000 calls made a handled error count as unhandled.
 - On a saturated machine, a shard stalled for 72 s after a store's clock stepped back, and heartbeats were missed for two minutes.
+- In two of five runs with five replicas and partitions, a check that lists and cancels a handler never ended. By reading, it ignored the row with `error` that an unreachable object gets. Two runs of a corrected check ended, but met no such row.
