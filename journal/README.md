@@ -138,6 +138,7 @@ One file per decision, with its options, numbers and failures. Start with [the i
 - [After `import --cancel`, a consumer deleted all its rows](cancelled-import-of-feed.md)
 - [A cancelled handler's refund had no dead letter](cancelled-refund-unreported.md)
 - [A restarted store node exhausted its direct memory](catch-up-exhausts-direct-memory.md)
+- [A change after a join with a refused branch is withheld](change-after-join-withheld.md)
 - [A `claim` that may have run was answered with `unavailable`](claim-reported-as-not-executed.md)
 - [Clients dropped the `reason` of errors](client-error-reasons.md)
 - [A wrong clock still counted while another store node was down](clock-of-stopped-node.md)
@@ -165,6 +166,7 @@ One file per decision, with its options, numbers and failures. Start with [the i
 - [`object edit` dropped a suspended handler's changes](edit-under-suspended-handler.md)
 - [A thread leaked when an election met a failed write](election-thread-leak.md)
 - [A turn ran again for ever](endless-rerun.md)
+- [An unhandled error kept its changes while an outer `finally` waited](error-in-outer-finally-kept-mint.md)
 - [Export and import set a restored world's event numbers back](event-numbers-in-exports.md)
 - [A player got events of a release that had removed its access](events-after-access-removed.md)
 - [A readmitted player got the events since its revocation](events-between-revocation-and-readmission.md)

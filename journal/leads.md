@@ -34,6 +34,7 @@ Models that read or tested the code reported these suspicions. A lead that prove
 - After a restore or an import, a topic that is only consumed counts toward `maxQueueCount`.
 - A deferred rerun may fail a running exchange of its handler, if a lock delays the rerun.
 - If a cleanup continues in the failed turn's millisecond, a refund above `Date.now()` may pass as a deadline. `Cleanup.isUnconditionalSource` accepts `delete state.debts[key]`.
+- [A change after a join](change-after-join-withheld.md) is withheld in compiled code and saved in interpreted code. A replay with the other setting may diverge.
 - An error that is handled inside another cleanup got a needless dead letter. A `finally` with over 1,000 calls made a handled error count as unhandled.
 - On a saturated machine, a shard stalled for 72 s after a store's clock stepped back, and heartbeats were missed for two minutes.
 - In two of five runs with five replicas and partitions, a check that lists and cancels a handler never ended. By reading, it ignored the row with `error` that an unreachable object gets. Two runs of a corrected check ended, but met no such row.

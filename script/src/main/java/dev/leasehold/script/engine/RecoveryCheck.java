@@ -102,6 +102,7 @@ final class RecoveryCheck {
   private boolean hasOpenError() {
     return hasFailed()
         || !earlierRejections.containsAll(step.release.promises.getUnhandledRejections())
-        || waitingCleanups.stream().anyMatch(Cleanup::isSuspended);
+        || waitingCleanups.stream().anyMatch(Cleanup::isSuspended)
+        || step.release.realm.cleanups.hasPassingError();
   }
 }

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -272,6 +273,14 @@ public final class CleanupTracker {
                     entry.cleanupDepth))
         .filter(error -> !error.segmentIds.isEmpty())
         .toList();
+  }
+
+  /** Returns whether an error of this step waits in a cleanup that will pass it on. */
+  public boolean hasPassingError() {
+    return Stream.concat(
+            errorEntries.stream().map(ErrorEntry::cleanup),
+            tries.listSuspendedTries().stream().map(TryTracker.FailedTry::cleanup))
+        .anyMatch(cleanup -> cleanup.isSuspended() && !cleanup.canRecover());
   }
 
   public boolean hasRunCleanup() {

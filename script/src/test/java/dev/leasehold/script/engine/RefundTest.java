@@ -111,6 +111,9 @@ class RefundTest {
     "callWithFieldOfResponse, 150",
     "catchCallToResponse, 150",
     "emitInvalidValueInCatch, 100",
+    "rethrowBeforeOtherBranch, 100",
+    "recoverBeforeOtherBranch, 150",
+    "recoverAfterOtherBranch, 150",
     "failBranchesInOneTurn, 100",
     "timeOutAfterLosingRace, 101",
     "settleBranchesAfterFailure, 200"
@@ -314,6 +317,23 @@ class RefundTest {
     String changes = new String(object.unhandledFailures.getLast().details(), UTF_8);
     assertThat(object.run(HandlerKind.WITHHELD_CHANGES, "changes", changes).failure().reason())
         .isEqualTo("state_changed");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A change after a join is withheld if a refused branch's finally ends last",
+      withExceptions = AssertionError.class)
+  void savesChangeAfterJoinWithRefusedBranch() {
+    // Interpreted code saves the change.
+    TestObject object = new TestObject(COMPILED, mode);
+    object.run(
+        HandlerKind.METHOD, "runCase", formatArguments("creditAfterSettlingRefusal", "balance"));
+    assertThat(object.call("getTotal")).isEqualTo("101");
+  }
+
+  @Test
+  void undoesChangesIfRefusalWaitsInOuterFinally() {
+    assertThat(runCase("refuseBeforeLockedBranch", "balance").call("getTotal")).isEqualTo("100");
   }
 
   @Test

@@ -58,6 +58,14 @@ async function lootAndThrow(ctx, add) {
     await wait(ctx);
   }
 }
+/** Runs `action`, and then waits for `otherBranch` in a `finally` that begins no operation. */
+async function joinInFinally(otherBranch, action) {
+  try {
+    await action();
+  } finally {
+    await otherBranch;
+  }
+}
 /** Recovers from `lootAndThrow`, and passes an ID from a call's response to `forwardId`. */
 const forwardResponseId = (ctx, add, forwardId) =>
   lootAndThrow(ctx, add).catch(async () => {
@@ -703,6 +711,46 @@ const CASES = {
     await Promise.all([lootAndThrow(ctx, add).catch(() => {}), sleep(ctx).then(() => sleep(ctx))]);
     await wait(ctx);
     refuse("no");
+  },
+  rethrowBeforeOtherBranch: (ctx, add) =>
+    joinInFinally(
+      sleep(ctx)
+        .then(() => sleep(ctx))
+        .then(() => sleep(ctx)),
+      () => lootAndThrow(ctx, add).catch((error) => Promise.reject(error)),
+    ),
+  refuseBeforeLockedBranch(ctx, add) {
+    const { promise, resolve } = Promise.withResolvers();
+    return joinInFinally(
+      promise.then(() => wait(ctx)),
+      () =>
+        lootAndThrow(ctx, add)
+          .finally(resolve)
+          .catch(() => refuse("no")),
+    );
+  },
+  recoverBeforeOtherBranch: (ctx, add) =>
+    joinInFinally(
+      sleep(ctx).then(() => sleep(ctx)),
+      () => lootAndThrow(ctx, add).catch(() => {}),
+    ),
+  recoverAfterOtherBranch: (ctx, add) =>
+    joinInFinally(
+      sleep(ctx).then(() => sleep(ctx)),
+      () => lootAndThrow(ctx, add),
+    ).catch(() => {}),
+  async creditAfterSettlingRefusal(ctx, add) {
+    const refuseAndWait = async () => {
+      try {
+        await wait(ctx);
+        add(50);
+        refuse("no");
+      } finally {
+        await wait(ctx);
+      }
+    };
+    await Promise.allSettled([refuseAndWait(), wait(ctx)]);
+    ctx.state.credit = 1;
   },
   emitFieldOfResponse: (ctx, add) => forwardResponseId(ctx, add, (id) => ctx.emit("failed", { id })),
   sendFieldOfResponse: (ctx, add) => forwardResponseId(ctx, add, (id) => ctx.send([id], "echo", { ids: [id] })),

@@ -1,0 +1,14 @@
+# An unhandled error kept its changes while an outer `finally` waited
+
+**Found by** a model testing the fixes of [the recovery check](recovery-check-verdicts.md).
+
+**How it showed.** A helper credited 50 gold, threw and awaited in its `finally`. The caller's `catch` threw again, and its own `finally` awaited another branch.
+The call failed and the gold stayed, in one form without a dead letter. 0.3.0 undid it.
+
+**Cause.** The check watched only the cleanups in which the error waited at its start. Once the error had moved on, the other branch's call counted as a recovery.
+
+**Fix.** An error is open while it waits in any cleanup that will pass it on.
+
+**Cost.** The check runs further. If the `catch` replaces the error and the other branch begins to wait in the same turn, a needless dead letter lists the undone changes.
+
+**Tests.** `RefundTest`: `rethrowBeforeOtherBranch` and `undoesChangesIfRefusalWaitsInOuterFinally`. `recoverBeforeOtherBranch` and `recoverAfterOtherBranch` keep their gold.
