@@ -38,3 +38,5 @@ Models that read or tested the code reported these suspicions. A lead that prove
 - An error that is handled inside another cleanup got a needless dead letter. A `finally` with over 1,000 calls made a handled error count as unhandled.
 - On a saturated machine, a shard stalled for 72 s after a store's clock stepped back, and heartbeats were missed for two minutes.
 - In two of five runs with five replicas and partitions, a check that lists and cancels a handler never ended. By reading, it ignored the row with `error` that an unreachable object gets. Two runs of a corrected check ended, but met no such row.
+- With two hooks pending, a `ctx.create` waits, so an exchange that names the new object and does not await its creation may overtake it.
+- A leader that started after the replica with the smallest heap stopped has a higher turn limit than that replica can take.
