@@ -10,5 +10,6 @@ The call failed and the gold stayed, in one form without a dead letter. 0.3.0 un
 **Fix.** An error is open while it waits in any cleanup that will pass it on.
 
 **Cost.** The check runs further. If the `catch` replaces the error and the other branch begins to wait in the same turn, a needless dead letter lists the undone changes.
+By reading, a side branch whose `finally` still holds the same error also prolongs the check. A handler that has recovered, and later refuses depending on a response, then loses the changes, as in 0.3.0.
 
 **Tests.** `RefundTest`: `rethrowBeforeOtherBranch` and `undoesChangesIfRefusalWaitsInOuterFinally`. `recoverBeforeOtherBranch` and `recoverAfterOtherBranch` keep their gold.
