@@ -1,5 +1,8 @@
 package dev.leasehold.store;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.store.node.MaintenanceRequest;
 import dev.leasehold.store.peer.PeerMessage.NodeStatus;
 import dev.leasehold.store.peer.ReplicaStatus;
@@ -13,6 +16,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -88,12 +92,17 @@ public final class StoreMaintenance implements AutoCloseable {
   /** Permanently removes {@code name}, running or not, and waits until its replicas have moved. */
   public void removeNode(String name) throws IOException, InterruptedException {
     List<NodeStatus> nodes = waitForQuorums(name);
+    try {
+      requestRemoval(name, nodes);
+    } catch (IOException _) {
+      // The leader may have failed since its last status.
+      requestRemoval(name, waitForQuorums(name));
+    }
     NodeStatus contact =
         nodes.stream()
             .filter(node -> !node.name().equals(name))
             .findFirst()
             .orElse(nodes.getFirst());
-    sendRequest(contact.address(), new MaintenanceRequest.RemoveMember(name));
     seedAddresses.addFirst(contact.address());
     for (int groupId : StoreNodeConfig.listGroupIds(contact.shardCount())) {
       waitUntil(
@@ -104,6 +113,22 @@ public final class StoreMaintenance implements AutoCloseable {
           });
       progressListener.accept("Group " + groupId + " no longer uses " + name);
     }
+  }
+
+  /**
+   * Concurrent commands all ask the control group's leader, so it counts the remaining nodes after
+   * the earlier removal. Another node would learn of that only with the next status message.
+   */
+  private void requestRemoval(String name, List<NodeStatus> nodes)
+      throws IOException, InterruptedException {
+    NodeStatus leader =
+        nodes.stream()
+            .filter(node -> ReplicaStatus.findLeader(List.of(node), Frame.CONTROL_GROUP_ID) != null)
+            .max(
+                Comparator.comparingLong(
+                    node -> requireNonNull(node.findReplica(Frame.CONTROL_GROUP_ID)).term()))
+            .orElseThrow();
+    sendRequest(leader.address(), new MaintenanceRequest.RemoveMember(name));
   }
 
   /**

@@ -104,7 +104,9 @@ public final class StoreNode implements AutoCloseable {
                     new StoreServer(
                         loop, config.clusterId(), config.shardCount(), addresses, inputBudget))
             .toList();
-    coordinator = new NodeCoordinator(config, directory, resources, network, servers, errorHandler);
+    coordinator =
+        new NodeCoordinator(
+            config, directory, resources, network, servers, heapBytes, errorHandler);
   }
 
   /**
@@ -263,6 +265,11 @@ public final class StoreNode implements AutoCloseable {
   /** Returns whether each of this node's replicas leads its group or is an up-to-date follower. */
   public boolean isReady() {
     return coordinator.isReady();
+  }
+
+  /** Returns whether another process has this node's name, so that this one takes no part. */
+  public boolean isSuperseded() {
+    return coordinator.isSuperseded();
   }
 
   /** Returns the IDs of the groups of which this node has a replica. */

@@ -2,6 +2,8 @@ package dev.leasehold.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.store.group.StateMachine;
+import dev.leasehold.store.group.StorageView;
 import dev.leasehold.store.node.NodeCoordinator;
 import dev.leasehold.store.peer.ReplicaStatus;
 import dev.leasehold.store.shard.leader.ShardContext;
@@ -52,6 +54,9 @@ final class StoreFixture implements AutoCloseable {
 
   final ClusterRouter router;
   long checkpointLogBytes = 20_000;
+
+  /** The heap size that a node assumes at its start, by name. The default is that of this JVM. */
+  final Map<String, Long> heapSizes = new TreeMap<>();
 
   /** Gets the name of a node before it applies an entry, on the group's loop. */
   volatile Consumer<String> applyListener = _ -> {};
@@ -110,12 +115,20 @@ final class StoreFixture implements AutoCloseable {
             network,
             new SimpleMeterRegistry(),
             fatalErrors::add,
-            (context, view) -> {
-              contexts.put(config.name() + "/" + context.shardId(), context);
-              ListStateMachine stateMachine =
-                  new ListStateMachine(view, () -> applyListener.accept(config.name()));
-              stateMachines.put(config.name() + "/" + context.shardId(), stateMachine);
-              return stateMachine;
+            new StoreNode.StateMachineFactory() {
+              @Override
+              public long getHeapBytes() {
+                return heapSizes.getOrDefault(config.name(), Runtime.getRuntime().maxMemory());
+              }
+
+              @Override
+              public StateMachine createStateMachine(ShardContext context, StorageView view) {
+                contexts.put(config.name() + "/" + context.shardId(), context);
+                ListStateMachine stateMachine =
+                    new ListStateMachine(view, () -> applyListener.accept(config.name()));
+                stateMachines.put(config.name() + "/" + context.shardId(), stateMachine);
+                return stateMachine;
+              }
             }));
   }
 

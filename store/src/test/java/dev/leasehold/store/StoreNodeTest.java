@@ -8,14 +8,20 @@ import com.alipay.sofa.jraft.NodeManager;
 import dev.leasehold.store.node.DataDirectory;
 import dev.leasehold.store.peer.ReplicaStatus;
 import dev.leasehold.store.storage.DurableFiles;
+import dev.leasehold.transport.machine.Polling;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -231,6 +237,63 @@ class StoreNodeTest {
   }
 
   @Test
+  void refusesOneOfTwoConcurrentRemovalsThatWouldLeaveTwoNodes() throws Exception {
+    startCluster(1, "a", "b", "c", "d");
+    List<String> refusals = new CopyOnWriteArrayList<>();
+    CyclicBarrier barrier = new CyclicBarrier(2);
+    List<Callable<Boolean>> removals = new ArrayList<>();
+    Map.of("a", "c", "b", "d")
+        .forEach(
+            (name, seedName) ->
+                removals.add(
+                    () -> {
+                      try (StoreMaintenance maintenance =
+                          new StoreMaintenance(
+                              cluster.network,
+                              List.of(cluster.addresses.get(seedName)),
+                              StoreFixture.TIMEOUT,
+                              _ -> {})) {
+                        barrier.await();
+                        maintenance.removeNode(name);
+                        return true;
+                      } catch (IllegalArgumentException error) {
+                        return refusals.add(error.getMessage());
+                      }
+                    }));
+    try (ExecutorService executor = Executors.newFixedThreadPool(2)) {
+      for (Future<Boolean> removal : executor.invokeAll(removals)) {
+        removal.get();
+      }
+    }
+    assertThat(refusals).singleElement().asString().contains("add one first");
+  }
+
+  @Test
+  void entryLimitCountsHeapOfVoterThatStoppedBeforeTheLeaderStarted() throws Exception {
+    cluster = new StoreFixture(directory, 1, "a", "b", "c", "d", "e");
+    cluster.heapSizes.put("e", 110_000_000L);
+    cluster.startNodes("a", "b", "c", "d", "e");
+    cluster.appendElements(1);
+    cluster.waitUntilReady();
+    cluster.waitUntil(
+        () ->
+            cluster.nodes.values().stream()
+                    .flatMap(node -> node.listReplicas().stream())
+                    .filter(replica -> replica.voters().size() == 5)
+                    .count()
+                == 2);
+    cluster.stopNodes("e", "a", "b", "c", "d");
+    cluster.startNodes("a", "b", "c", "d");
+    cluster.appendElements(1);
+
+    assertThat(cluster.nodes.keySet())
+        .map(name -> cluster.stateMachines.get(name + "/0"))
+        .filteredOn(machine -> machine != null && machine.leaderLog != null)
+        .map(machine -> machine.leaderLog.getMaxEntryBytes())
+        .containsOnly(7_600_000L);
+  }
+
+  @Test
   void addsVoterWhoseCatchUpWasMissedInIdleGroup() throws Exception {
     startCluster(1, "a");
     List<Node> leaders = NodeManager.getInstance().getAllNodes();
@@ -358,7 +421,20 @@ class StoreNodeTest {
             _ -> {})) {
       maintenance.removeNode(removedName);
     }
+    // The leader keeps failing to add the full node. In between, it must report its voters for
+    // longer than the commands' polling interval.
+    cluster.waitUntil(() -> !hasReportedVoters());
+    cluster.waitUntil(
+        () ->
+            !Polling.waitUntil(
+                Duration.ofMillis(500), Duration.ofMillis(10), () -> !hasReportedVoters()));
     cluster.appendElements(1);
+  }
+
+  private boolean hasReportedVoters() {
+    return cluster.nodes.values().stream()
+        .flatMap(node -> node.listReplicas().stream())
+        .anyMatch(replica -> replica.groupId() == 0 && !replica.voters().isEmpty());
   }
 
   private List<String> listReplicaNodes() {

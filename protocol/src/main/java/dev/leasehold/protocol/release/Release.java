@@ -4,6 +4,7 @@ import dev.leasehold.protocol.codec.Added;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param canary null if every object runs these scripts
  * @param reversals by name, the types whose {@code stateVersion} has fallen and not risen since
  * @param replacedVersions the other state versions that earlier releases had
+ * @param copiedRelease if not 0, this release replaces a lost one, and is a copy of that number
  */
 public record Release(
     int number,
@@ -21,15 +23,29 @@ public record Release(
     ReleaseManifest manifest,
     @Added @Nullable Canary canary,
     @Added Map<String, Reversal> reversals,
-    @Added List<ReplacedVersion> replacedVersions) {
+    @Added List<ReplacedVersion> replacedVersions,
+    @Added int copiedRelease) {
 
   /** {@code release} was the last active one under which {@code type} had {@code stateVersion}. */
   public record ReplacedVersion(String type, int stateVersion, int release) {}
 
   /**
    * Objects above {@code stateVersion} return to it by the reverse migrations of {@code release}.
+   *
+   * @param maxObjectRelease if not 0, the releases after this one were lost. They may have given a
+   *     higher {@code stateVersion} another meaning, so their objects do not return. Nor do unused
+   *     imports, whose release is 0
    */
-  public record Reversal(int release, int stateVersion) {}
+  public record Reversal(int release, int stateVersion, @Added int maxObjectRelease) {
+    public Reversal(int release, int stateVersion) {
+      this(release, stateVersion, 0);
+    }
+
+    public boolean appliesTo(int objectStateVersion, int objectRelease) {
+      return objectStateVersion > stateVersion
+          && (maxObjectRelease == 0 || (objectRelease != 0 && objectRelease <= maxObjectRelease));
+    }
+  }
 
   public Release(int number, Map<String, String> sources, ReleaseManifest manifest) {
     this(number, sources, manifest, null, Map.of());
@@ -41,11 +57,42 @@ public record Release(
       ReleaseManifest manifest,
       @Nullable Canary canary,
       Map<String, Reversal> reversals) {
-    this(number, sources, manifest, canary, reversals, List.of());
+    this(number, sources, manifest, canary, reversals, List.of(), 0);
   }
 
   public Release withNumber(int newNumber) {
-    return new Release(newNumber, sources, manifest, canary, reversals, replacedVersions);
+    return new Release(
+        newNumber, sources, manifest, canary, reversals, replacedVersions, copiedRelease);
+  }
+
+  /** Returns the copy of this release that replaces a later, lost one. */
+  public Release createSubstitute() {
+    Map<String, Reversal> limited = new TreeMap<>(reversals);
+    limited.replaceAll(
+        (_, reversal) ->
+            reversal.maxObjectRelease == 0
+                ? new Reversal(reversal.release, reversal.stateVersion, number)
+                : reversal);
+    return new Release(
+        number, sources, manifest, canary, limited, replacedVersions, getOriginalNumber());
+  }
+
+  /** Returns the release that was deployed with these scripts, of which this one may be a copy. */
+  public int getOriginalNumber() {
+    return copiedRelease == 0 ? number : copiedRelease;
+  }
+
+  /**
+   * Returns whether a lost release may have given {@code stateVersion} another meaning for an
+   * object of {@code objectRelease}. That takes one release that lowers the version, and a second
+   * one.
+   *
+   * @param objectRelease 0 for an unused import, which any release may have accepted
+   */
+  public boolean mayHaveLostDefinition(int stateVersion, int objectRelease) {
+    return copiedRelease != 0
+        && stateVersion > 1
+        && (objectRelease == 0 ? number : objectRelease) >= copiedRelease + 2;
   }
 
   /** Returns this release as the successor of {@code active}, whose base is {@code base}. */
@@ -69,7 +116,8 @@ public record Release(
         }
       }
     }
-    return new Release(number, sources, manifest, canary, reversals, List.copyOf(replaced));
+    return new Release(
+        number, sources, manifest, canary, reversals, List.copyOf(replaced), copiedRelease);
   }
 
   /** Returns the {@link ReplacedVersion#release} for these values, or 0. */

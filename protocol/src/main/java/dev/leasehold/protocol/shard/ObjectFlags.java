@@ -47,11 +47,14 @@ public final class ObjectFlags {
   /** Set by the shard alone: an import will give the object items, so it must not be destroyed. */
   public static final int HOLDER_RESERVED = 1 << 12;
 
-  /** Status: a feed that has had neither an entry nor a restore, so an import may replace it. */
+  /** Status: a feed that has had no entry, and so does not count toward the limit of queues. */
   public static final int UNUSED_FEED = 1 << 13;
 
   /** Status: a session has a connection, but the wake time is that of another timer. */
   public static final int CONNECTED = 1 << 14;
+
+  /** Status: an edit changed the {@code stateVersion}, so the header's release may have another. */
+  public static final int VERSION_EDITED = 1 << 15;
 
   public static final int STATUS_MASK =
       CONNECTED
@@ -61,7 +64,8 @@ public final class ObjectFlags {
           | DESTROYED
           | PROBING
           | MIGRATION_FAILED
-          | UNUSED_FEED;
+          | UNUSED_FEED
+          | VERSION_EDITED;
 
   private ObjectFlags() {}
 }

@@ -87,6 +87,14 @@ public sealed interface WorkerMessage extends Message {
   }
 
   /**
+   * Lease loop to leader, on a link of the data connection, while a {@link Renew} is unanswered.
+   * The leader answers at once with one {@link Renewed}, which lists no registration if it could
+   * renew none.
+   */
+  @Tag(27)
+  record FallbackRenew(Renew renewal) implements WorkerMessage {}
+
+  /**
    * Leader to lease loop: these leases are valid for {@code durationNanos} from the send time.
    * {@code storeTimeMillis} is a wall-clock time that a majority of the replicas has reached, or 0.
    * Depending on the clocks of silent replicas, the store's time is up to {@code

@@ -167,7 +167,7 @@ public final class ControlStateMachine implements StateMachine {
         count--) {
       applyChange(
           new ControlChange.AddRelease(
-              substitute,
+              substitute.createSubstitute(),
               adopt.timeMillis(),
               "Copy of release " + substitute.number() + " that replaces a lost release"));
     }
@@ -289,7 +289,8 @@ public final class ControlStateMachine implements StateMachine {
                     current.manifest(),
                     current.canary(),
                     current.reversals(),
-                    derivedVersions.getOrDefault(next, List.of()))
+                    derivedVersions.getOrDefault(next, List.of()),
+                    current.copiedRelease())
                 : current.withPredecessor(
                     previous,
                     previous.canary() == null

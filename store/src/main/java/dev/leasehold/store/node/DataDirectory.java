@@ -18,7 +18,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -31,10 +33,18 @@ import org.slf4j.LoggerFactory;
  */
 public final class DataDirectory implements AutoCloseable {
   private static final String IDENTITY_FILE = "identity";
+
+  /** Earlier programs must decode {@link #IDENTITY_FILE} to refuse its format version by name. */
+  private static final String HEAP_SIZES_FILE = "heap-sizes";
+
+  private static final String INCARNATIONS_FILE = "incarnations";
   private static final String LOST_NODES_FILE = "lost-nodes";
   private static final String GROUPS_DIRECTORY = "groups";
   private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
   private static final Codec<Identity> IDENTITY_CODEC = Codec.of(Identity.class);
+  private static final Codec<HeapSizes> HEAP_SIZES_CODEC = Codec.of(HeapSizes.class);
+  private static final Codec<SavedIncarnations> INCARNATIONS_CODEC =
+      Codec.of(SavedIncarnations.class);
   private static final Codec<LostNodes> LOST_NODES_CODEC = Codec.of(LostNodes.class);
 
   private final StoreNodeConfig config;
@@ -52,6 +62,14 @@ public final class DataDirectory implements AutoCloseable {
       String nodeName,
       List<StoreMember> members,
       @Added int formatVersion) {}
+
+  record HeapSize(String nodeName, long byteCount) {}
+
+  record HeapSizes(List<HeapSize> sizes) {}
+
+  record SavedIncarnation(String nodeName, long number) {}
+
+  record SavedIncarnations(List<SavedIncarnation> incarnations) {}
 
   record LostNodes(List<String> names) {}
 
@@ -88,7 +106,7 @@ public final class DataDirectory implements AutoCloseable {
           root,
           corruptCopies.addCopy(root.resolve(GROUPS_DIRECTORY)));
     }
-    savedMembers = identity == null ? List.of() : identity.members();
+    savedMembers = identity == null ? List.of() : readHeapSizes(identity.members());
     if (identity != null) {
       if (identity.formatVersion() > versions.getLatestVersion()) {
         throw new IOException(
@@ -170,6 +188,54 @@ public final class DataDirectory implements AutoCloseable {
     }
   }
 
+  /** Returns {@code members} with their saved heap sizes. Peers repeat those of a damaged file. */
+  private List<StoreMember> readHeapSizes(List<StoreMember> members) throws IOException {
+    Map<String, Long> sizes = new HashMap<>();
+    try {
+      byte[] content =
+          DurableFiles.readChecked(root.resolve(GROUPS_DIRECTORY).resolve(HEAP_SIZES_FILE));
+      if (content != null) {
+        HEAP_SIZES_CODEC
+            .decode(content)
+            .sizes()
+            .forEach(size -> sizes.put(size.nodeName(), size.byteCount()));
+      }
+    } catch (CorruptDataException error) {
+      LOGGER.warn("{}", error.getMessage());
+    }
+    return members.stream()
+        .map(member -> member.withHeapBytes(sizes.getOrDefault(member.name(), 0L)))
+        .toList();
+  }
+
+  /** Returns the saved numbers of {@link Incarnations}. Peers repeat those of a damaged file. */
+  Map<String, Long> readIncarnations() {
+    Map<String, Long> numbers = new HashMap<>();
+    try {
+      byte[] content =
+          DurableFiles.readChecked(root.resolve(GROUPS_DIRECTORY).resolve(INCARNATIONS_FILE));
+      if (content != null) {
+        INCARNATIONS_CODEC
+            .decode(content)
+            .incarnations()
+            .forEach(saved -> numbers.put(saved.nodeName(), saved.number()));
+      }
+    } catch (IOException error) {
+      LOGGER.warn("Cannot read {}: {}", INCARNATIONS_FILE, error.toString());
+    }
+    return numbers;
+  }
+
+  void saveIncarnations(Map<String, Long> numbers) throws IOException {
+    DurableFiles.writeChecked(
+        root.resolve(GROUPS_DIRECTORY).resolve(INCARNATIONS_FILE),
+        INCARNATIONS_CODEC.encode(
+            new SavedIncarnations(
+                numbers.entrySet().stream()
+                    .map(entry -> new SavedIncarnation(entry.getKey(), entry.getValue()))
+                    .toList())));
+  }
+
   private static FileChannel lockDirectory(Path root) throws IOException {
     FileChannel channel =
         FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -211,7 +277,7 @@ public final class DataDirectory implements AutoCloseable {
     versions.raiseActiveVersion(version);
     Identity identity = readIdentity(root);
     if (identity != null && identity.formatVersion() < versions.getActiveVersion()) {
-      saveMembers(identity.members());
+      saveMembers(readHeapSizes(identity.members()));
     }
   }
 
@@ -255,13 +321,20 @@ public final class DataDirectory implements AutoCloseable {
 
   private void writeIdentity(Path directory, List<StoreMember> members) throws IOException {
     DurableFiles.writeChecked(
+        directory.resolve(HEAP_SIZES_FILE),
+        HEAP_SIZES_CODEC.encode(
+            new HeapSizes(
+                members.stream()
+                    .map(member -> new HeapSize(member.name(), member.heapBytes()))
+                    .toList())));
+    DurableFiles.writeChecked(
         directory.resolve(IDENTITY_FILE),
         IDENTITY_CODEC.encode(
             new Identity(
                 config.clusterId(),
                 config.shardCount(),
                 config.name(),
-                members,
+                members.stream().map(member -> member.withHeapBytes(0)).toList(),
                 versions.getActiveVersion())));
   }
 

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class MaintenanceListener implements Connection.Listener {
   private final String nodeName;
   private final Supplier<NodeStatus> localStatus;
+  private final Incarnations incarnations;
   private final PeerTransport transport;
   private final Membership membership;
   private final ReplicaReconciler reconciler;
@@ -27,12 +28,14 @@ final class MaintenanceListener implements Connection.Listener {
   MaintenanceListener(
       String nodeName,
       Supplier<NodeStatus> localStatus,
+      Incarnations incarnations,
       PeerTransport transport,
       Membership membership,
       ReplicaReconciler reconciler,
       Map<Integer, ReplicaSupervisor> supervisors) {
     this.nodeName = nodeName;
     this.localStatus = localStatus;
+    this.incarnations = incarnations;
     this.transport = transport;
     this.membership = membership;
     this.reconciler = reconciler;
@@ -46,6 +49,11 @@ final class MaintenanceListener implements Connection.Listener {
 
   @Override
   public void onFrame(byte[] frame) {
+    if (incarnations.isSuperseded()) {
+      // The sender then asks another node.
+      requireNonNull(connection).close();
+      return;
+    }
     boolean isAccepted = true;
     String errorMessage = null;
     try {

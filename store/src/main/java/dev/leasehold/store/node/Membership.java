@@ -23,6 +23,7 @@ final class Membership {
           .thenComparing(StoreMember::toString);
 
   private final StoreNodeConfig config;
+  private final long heapBytes;
   private final Map<String, StoreMember> members = new TreeMap<>();
 
   /** Addresses from the command line or from the node itself, which override saved ones. */
@@ -30,7 +31,8 @@ final class Membership {
 
   private int replicaCount;
 
-  Membership(StoreNodeConfig config, List<StoreMember> savedMembers) {
+  Membership(StoreNodeConfig config, long heapBytes, List<StoreMember> savedMembers) {
+    this.heapBytes = heapBytes;
     this.config = config;
     this.currentAddresses = new TreeMap<>(config.storeAddresses());
     replicaCount = Objects.requireNonNullElse(config.replicaCount(), StoreMember.MIN_REPLICA_COUNT);
@@ -81,6 +83,7 @@ final class Membership {
     StoreMember self = members.get(config.name());
     if (self == null
         || self.replicaCount() != replicaCount
+        || self.heapBytes() != heapBytes
         || !self.address().equals(config.getAddress())
         || !Objects.equals(self.zone(), config.zone())) {
       members.put(
@@ -91,7 +94,8 @@ final class Membership {
               config.zone(),
               self != null && self.isRemoved(),
               self == null ? 1 : self.version() + 1,
-              replicaCount));
+              replicaCount,
+              heapBytes));
     }
   }
 

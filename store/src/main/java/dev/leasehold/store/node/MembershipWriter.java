@@ -9,6 +9,7 @@ import dev.leasehold.store.replication.ReplicaContext;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -34,6 +35,9 @@ final class MembershipWriter {
   private volatile List<StoreMember> savedMembers;
 
   private volatile CompletableFuture<?> directoryWrite = CompletableFuture.completedFuture(null);
+
+  private volatile Map<String, Long> savedIncarnations = Map.of();
+  private volatile boolean hasIncarnationWriteFailed;
 
   MembershipWriter(
       StoreNodeConfig config,
@@ -112,6 +116,28 @@ final class MembershipWriter {
             },
             context.blockingExecutor());
     return !clusterExists;
+  }
+
+  /** Starts saving {@code numbers} if they have changed, and no write is in progress. */
+  void saveIncarnations(Map<String, Long> numbers) {
+    if (!hasJoined() || !directoryWrite.isDone() || numbers.equals(savedIncarnations)) {
+      return;
+    }
+    directoryWrite =
+        CompletableFuture.runAsync(
+            () -> {
+              try {
+                directory.saveIncarnations(numbers);
+                savedIncarnations = numbers;
+                hasIncarnationWriteFailed = false;
+              } catch (IOException error) {
+                if (!hasIncarnationWriteFailed) {
+                  LOGGER.error("Cannot save the incarnations of store nodes: {}", error.toString());
+                }
+                hasIncarnationWriteFailed = true;
+              }
+            },
+            context.blockingExecutor());
   }
 
   private boolean hasLostVoter(NodeStatus status) {

@@ -58,14 +58,19 @@ public final class NodeCoordinator implements PeerTransport.Handler {
   private final ReplicaContext context;
   private final Membership membership;
   private final ClusterAdmission admission;
+  private final Incarnations incarnations;
   private final MembershipWriter membershipWriter;
   private final ReplicaReconciler reconciler;
   private final Map<Integer, ReplicaSupervisor> supervisors = new TreeMap<>();
 
   private final LeaderStability leaderStability;
   private Reachability reachability = Reachability.NONE;
-  private List<StoreMember> placedMembers = List.of();
+  private volatile List<StoreMember> placedMembers = List.of();
   private List<String> announcedAddresses = List.of();
+
+  /** The address that a peer last listed for this node's name. */
+  private String reportedAddress;
+
   private volatile boolean isStopped;
   private volatile boolean isReady;
 
@@ -75,9 +80,11 @@ public final class NodeCoordinator implements PeerTransport.Handler {
       NodeResources resources,
       NettyNetwork network,
       List<StoreServer> servers,
+      long heapBytes,
       Consumer<Throwable> fatalErrorHandler) {
     this.config = config;
     this.directory = directory;
+    reportedAddress = config.getAddress();
     this.loop = resources.getPeerLoop();
     this.servers = servers;
     this.fatalErrorHandler = fatalErrorHandler;
@@ -90,11 +97,15 @@ public final class NodeCoordinator implements PeerTransport.Handler {
             resources.getDatabaseOptions(),
             resources.getBlockingExecutor(),
             config.checkpointLogBytes() / config.shardCount(),
-            () -> diskSpace.getFreeBytes() / config.shardCount());
-    membership = new Membership(config, directory.getSavedMembers());
+            () -> diskSpace.getFreeBytes() / config.shardCount(),
+            heapBytes / config.shardCount(),
+            () -> placedMembers);
+    membership = new Membership(config, heapBytes, directory.getSavedMembers());
     directory.getLostNames().forEach(membership::removeMember);
     leaderStability = new LeaderStability(config.listGroupIds());
     admission = new ClusterAdmission(config, fatalErrorHandler);
+    incarnations =
+        new Incarnations(config.name(), directory.readIncarnations(), loop.getNanoTime());
     membershipWriter =
         new MembershipWriter(config, directory, context, membership, admission, fatalErrorHandler);
     reconciler =
@@ -155,12 +166,23 @@ public final class NodeCoordinator implements PeerTransport.Handler {
 
   public Connection.Listener createMaintenanceListener() {
     return new MaintenanceListener(
-        config.name(), this::getLocalStatus, transport, membership, reconciler, supervisors);
+        config.name(),
+        this::getLocalStatus,
+        incarnations,
+        transport,
+        membership,
+        reconciler,
+        supervisors);
   }
 
   /** Returns whether every replica of this node is up to date. Thread-safe. */
   public boolean isReady() {
     return isReady;
+  }
+
+  /** Returns whether another process has this node's name. Thread-safe. */
+  public boolean isSuperseded() {
+    return incarnations.isSuperseded();
   }
 
   /** Makes the node hand over its leaderships and accept no more. Thread-safe. */
@@ -198,13 +220,26 @@ public final class NodeCoordinator implements PeerTransport.Handler {
         listReplicas(),
         getLocalDisk(),
         directory.isDataLossAccepted(),
-        Runtime.getRuntime().maxMemory());
+        incarnations.getLocalNumber(),
+        incarnations.listIncarnations(transport::findStatus));
   }
 
   @Override
   public boolean acceptStatus(NodeStatus status) {
     if (!admission.admitPeer(status, isReady) || directory.getLostNames().contains(status.name())) {
       return false;
+    }
+    incarnations.mergeStatus(status, loop.getNanoTime());
+    if (!incarnations.isSuperseded() || suspendReplicas()) {
+      incarnations.claimName(loop.getNanoTime(), loop.getTimeMillis(), this::listReplicaNames);
+    }
+    if (!incarnations.isLatest(status)) {
+      return false;
+    }
+    for (StoreMember member : status.members()) {
+      if (member.name().equals(config.name())) {
+        reportedAddress = member.address();
+      }
     }
     if (status.isDataLossAccepted()) {
       recoveringPeerNames.add(status.name());
@@ -214,6 +249,29 @@ public final class NodeCoordinator implements PeerTransport.Handler {
     membership.setAddress(status.name(), status.address());
     membership.mergeMembers(status.members());
     return true;
+  }
+
+  @Override
+  public boolean isLatestIncarnation(NodeStatus status) {
+    return incarnations.isLatest(status);
+  }
+
+  private List<List<String>> listReplicaNames() {
+    ReplicaPlacement placement =
+        new ReplicaPlacement(config.listGroupIds(), membership.listMembers());
+    return config.listGroupIds().stream().map(placement::getReplicaNames).toList();
+  }
+
+  /** Starts closing every replica, and returns whether all are closed. */
+  private boolean suspendReplicas() {
+    if (isStopped) {
+      return false;
+    }
+    boolean areClosed = true;
+    for (ReplicaSupervisor supervisor : supervisors.values()) {
+      areClosed &= supervisor.suspendReplica();
+    }
+    return areClosed;
   }
 
   @Override
@@ -277,8 +335,14 @@ public final class NodeCoordinator implements PeerTransport.Handler {
     if (membershipWriter.updateDirectory(status, isReady && isLossRecorded)) {
       supervisors.values().forEach(ReplicaSupervisor::assignReplica);
     }
-    if (membershipWriter.hasJoined()) {
-      updatePlacement(peerAddresses);
+    membershipWriter.saveIncarnations(incarnations.getLatestNumbers());
+    if (incarnations.isSuperseded()) {
+      isReady = false;
+      suspendReplicas();
+      announceAddresses(reportedAddress, peerAddresses);
+    } else if (membershipWriter.hasJoined()) {
+      updatePlacement();
+      announceAddresses(config.getAddress(), peerAddresses);
       supervisors
           .values()
           .forEach(
@@ -318,7 +382,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
     }
   }
 
-  private void updatePlacement(Map<String, String> peerAddresses) {
+  private void updatePlacement() {
     List<StoreMember> members = membership.listMembers();
     if (!members.equals(placedMembers)) {
       placedMembers = members;
@@ -329,10 +393,11 @@ public final class NodeCoordinator implements PeerTransport.Handler {
             config.name());
       }
     }
+  }
+
+  private void announceAddresses(String localAddress, Map<String, String> peerAddresses) {
     List<String> addresses =
-        Stream.concat(Stream.of(config.getAddress()), peerAddresses.values().stream())
-            .sorted()
-            .toList();
+        Stream.concat(Stream.of(localAddress), peerAddresses.values().stream()).sorted().toList();
     if (!addresses.equals(announcedAddresses)) {
       announcedAddresses = addresses;
       servers.forEach(server -> server.setStoreAddresses(addresses));

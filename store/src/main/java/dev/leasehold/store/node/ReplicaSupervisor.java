@@ -36,7 +36,7 @@ final class ReplicaSupervisor {
   private final DataDirectory dataDirectory;
   private final Path directory;
   private final Consumer<Throwable> fatalErrorHandler;
-  private final AcknowledgementBound bound = new AcknowledgementBound();
+  private volatile AcknowledgementBound bound = new AcknowledgementBound();
   private volatile @Nullable Replica replica;
 
   /** Answers recovery queries while a replica with intact files waits for its restart. */
@@ -154,6 +154,25 @@ final class ReplicaSupervisor {
     } else {
       fatalErrorHandler.accept(failure);
     }
+  }
+
+  /**
+   * Starts closing the replica, and returns whether it is closed. Another process may have voted
+   * under this node's name, so {@link #runMaintenance} reopens it as after a restart of the node.
+   */
+  boolean suspendReplica() {
+    if (!operation.isDone()) {
+      return false;
+    }
+    Replica current = replica;
+    replica = null;
+    stoppedReport = null;
+    if (current != null) {
+      startOperation(current::close);
+      return false;
+    }
+    bound = new AcknowledgementBound();
+    return true;
   }
 
   /**

@@ -23,6 +23,8 @@ public sealed interface PeerMessage {
    * @param canBootstrap whether the operator allowed the sender to create the cluster
    * @param acceptsLeadership false while the sender is draining or its disk is slow
    * @param isDataLossAccepted true from {@code node recover} until the sender has recovered
+   * @param incarnation the number of the sending process, or 0 while it may not use {@code name}
+   * @param incarnations the latest process of each node, including the sender
    */
   @Tag(0)
   record NodeStatus(
@@ -39,9 +41,10 @@ public sealed interface PeerMessage {
       List<ReplicaStatus> replicas,
       @Added @Nullable DiskStatus disk,
       @Added boolean isDataLossAccepted,
-      @Added long heapBytes)
+      @Added long incarnation,
+      @Added List<Incarnation> incarnations)
       implements PeerMessage {
-    /** Creates a status that says nothing about the disk and the heap. */
+    /** Creates a status of a node's first incarnation that says nothing about the disk. */
     public NodeStatus(
         String clusterId,
         int shardCount,
@@ -68,7 +71,8 @@ public sealed interface PeerMessage {
           replicas,
           null,
           false,
-          0);
+          1,
+          List.of());
     }
 
     public @Nullable ReplicaStatus findReplica(int groupId) {

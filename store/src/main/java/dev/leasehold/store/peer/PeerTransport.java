@@ -12,10 +12,12 @@ import dev.leasehold.store.peer.PeerMessage.NodeStatus;
 import dev.leasehold.transport.Connection;
 import dev.leasehold.transport.netty.NettyEventLoop;
 import dev.leasehold.transport.netty.NettyNetwork;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -45,6 +47,9 @@ public final class PeerTransport {
   private final Map<Route, PeerConnection> outboundConnections = new ConcurrentHashMap<>();
   private final Map<String, ReceivedStatus> statuses = new ConcurrentHashMap<>();
 
+  /** The connections on which a status has been accepted. */
+  private final Set<PeerConnection> acceptedConnections = new HashSet<>();
+
   /** Kept while a peer is down, so that its clock still outvotes a wrong one. */
   private final Map<String, ClockReading> clockReadings = new ConcurrentHashMap<>();
 
@@ -58,6 +63,12 @@ public final class PeerTransport {
      * Returns whether the sender belongs to this cluster. Only then are requests exchanged with it.
      */
     boolean acceptStatus(NodeStatus status);
+
+    /**
+     * Returns whether the process that sent {@code status}, which may be the local one, still has
+     * its name. Otherwise its connections are closed.
+     */
+    boolean isLatestIncarnation(NodeStatus status);
 
     /** Handles a request. {@code responder} is callable from any thread. */
     void handleRequest(int groupId, Message request, Consumer<Message> responder);
@@ -224,6 +235,8 @@ public final class PeerTransport {
     private final Map<Long, PendingRequest> requests = new LinkedHashMap<>();
     private @Nullable Connection connection;
     private @Nullable String acceptedName;
+    private @Nullable NodeStatus localIdentity;
+    private @Nullable NodeStatus peerIdentity;
     private long requestBytes;
     private volatile long lastFrameNanos = loop.getNanoTime() - REACHABILITY_TIMEOUT_NANOS;
 
@@ -234,7 +247,8 @@ public final class PeerTransport {
     @Override
     public void onOpened(Connection connection) {
       this.connection = connection;
-      connection.send(PeerMessage.CODEC.encode(handler.getLocalStatus()));
+      localIdentity = handler.getLocalStatus();
+      connection.send(PeerMessage.CODEC.encode(localIdentity));
     }
 
     @Override
@@ -245,6 +259,7 @@ public final class PeerTransport {
         ByteReader input = new ByteReader(frame);
         switch (PeerMessage.CODEC.read(input)) {
           case NodeStatus status -> receiveStatus(status);
+          case PeerMessage _ when !connectsLatestIncarnations() -> source.close();
           case PeerMessage.StatusAcknowledgement _ -> {}
           case PeerMessage.Request _ when acceptedName == null -> source.close();
           case PeerMessage.Request request ->
@@ -272,13 +287,28 @@ public final class PeerTransport {
       }
     }
 
+    private boolean connectsLatestIncarnations() {
+      return peerIdentity != null
+          && handler.isLatestIncarnation(peerIdentity)
+          && handler.isLatestIncarnation(requireNonNull(localIdentity));
+    }
+
     private void receiveStatus(NodeStatus status) {
-      if (!handler.acceptStatus(status)
+      peerIdentity = status;
+      boolean isAccepted = handler.acceptStatus(status);
+      // A late acknowledgement would let a superseded leader commit what its successor never saw.
+      acceptedConnections.stream()
+          .filter(peer -> !peer.connectsLatestIncarnations())
+          .toList()
+          .forEach(peer -> requireNonNull(peer.connection).close());
+      if (!isAccepted
+          || !connectsLatestIncarnations()
           || (expectedName != null && !expectedName.equals(status.name()))) {
         requireNonNull(connection).close();
         return;
       }
       acceptedName = status.name();
+      acceptedConnections.add(this);
       if (expectedName == null) {
         clockReadings.put(status.name(), new ClockReading(status.timeMillis(), loop.getNanoTime()));
         statuses.put(status.name(), new ReceivedStatus(status, loop.getNanoTime(), this));
@@ -288,6 +318,7 @@ public final class PeerTransport {
 
     @Override
     public void onClosed() {
+      acceptedConnections.remove(this);
       outboundConnections.values().remove(this);
       statuses.values().removeIf(received -> received.source().equals(this));
       failRequests(_ -> true, RaftError.EHOSTDOWN);

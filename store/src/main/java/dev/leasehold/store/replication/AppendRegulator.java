@@ -12,12 +12,14 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class AppendRegulator {
   private static final long MAX_UNSYNCED_BYTES = 64L << 20;
+  private static final int UNSYNCED_HEAP_DIVISOR = 8;
   private static final long APPLY_INTERVAL_NANOS = 10_000_000L;
 
   private final NodeImpl node;
   private final ReplicaFiles files;
   private final RaftStateMachine stateMachine;
   private final Executor groupExecutor;
+  private final long maxUnsyncedBytes;
   private final AtomicLong unsyncedBytes = new AtomicLong();
   private long nextApplyNanos = System.nanoTime();
 
@@ -29,8 +31,14 @@ final class AppendRegulator {
 
   private long lagProbeNanos;
 
+  /** {@code heapBytes} is the group's share of the heap. */
   AppendRegulator(
-      NodeImpl node, ReplicaFiles files, RaftStateMachine stateMachine, Executor groupExecutor) {
+      NodeImpl node,
+      ReplicaFiles files,
+      RaftStateMachine stateMachine,
+      Executor groupExecutor,
+      long heapBytes) {
+    maxUnsyncedBytes = Math.min(MAX_UNSYNCED_BYTES, heapBytes / UNSYNCED_HEAP_DIVISOR);
     this.node = node;
     this.files = files;
     this.stateMachine = stateMachine;
@@ -39,8 +47,7 @@ final class AppendRegulator {
 
   /** Returns false if the replica is too far behind with applying or syncing to accept entries. */
   boolean tryReserveBytes(int byteCount) {
-    if (byteCount > 0
-        && (stateMachine.isBacklogFull() || unsyncedBytes.get() > MAX_UNSYNCED_BYTES)) {
+    if (byteCount > 0 && (stateMachine.isBacklogFull() || unsyncedBytes.get() > maxUnsyncedBytes)) {
       return false;
     }
     unsyncedBytes.addAndGet(byteCount);

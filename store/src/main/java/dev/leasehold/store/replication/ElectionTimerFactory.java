@@ -1,12 +1,13 @@
 package dev.leasehold.store.replication;
 
+import com.alipay.sofa.jraft.core.Scheduler;
 import com.alipay.sofa.jraft.util.SPI;
 import com.alipay.sofa.jraft.util.timer.DefaultRaftTimerFactory;
 import com.alipay.sofa.jraft.util.timer.Timer;
 
 /**
- * Gives a JRaft node the election and vote timers that are bound while it is initialized. JRaft
- * finds this class as a service.
+ * Gives a JRaft node the election and vote timers that are bound while it is initialized, and a
+ * {@link BoundedScheduler}. JRaft finds this class as a service.
  */
 @SPI(priority = 100)
 public final class ElectionTimerFactory extends DefaultRaftTimerFactory {
@@ -21,5 +22,10 @@ public final class ElectionTimerFactory extends DefaultRaftTimerFactory {
   @Override
   public Timer getVoteTimer(boolean shared, String name) {
     return VOTE_TIMER.get();
+  }
+
+  @Override
+  public Scheduler getRaftScheduler(boolean shared, int workerCount, String name) {
+    return new BoundedScheduler(super.getRaftScheduler(shared, workerCount, name));
   }
 }

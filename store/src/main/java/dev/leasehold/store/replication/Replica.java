@@ -123,9 +123,10 @@ public final class Replica implements AutoCloseable {
     leadership =
         new ReplicaLeadership(
             context, host, node, executor, files, checkpointer, this::getEndpoint);
-    stateMachine = new RaftStateMachine(executor, leadership, host, files, checkpointer);
+    stateMachine =
+        new RaftStateMachine(executor, leadership, host, files, checkpointer, context.heapBytes());
     elections = new Elections(groupId, context, node, leadership::getCandidateRanking);
-    regulator = new AppendRegulator(node, files, stateMachine, executor);
+    regulator = new AppendRegulator(node, files, stateMachine, executor, context.heapBytes());
     retention = new LogRetention(groupId);
     endpoint =
         new RaftEndpoint(

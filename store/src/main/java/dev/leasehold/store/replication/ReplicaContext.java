@@ -1,9 +1,12 @@
 package dev.leasehold.store.replication;
 
 import dev.leasehold.store.peer.PeerTransport;
+import dev.leasehold.store.peer.StoreMember;
 import dev.leasehold.store.storage.DatabaseOptions;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * What a replica needs from its node.
@@ -11,6 +14,8 @@ import java.util.function.LongSupplier;
  * @param blockingExecutor runs tasks that may block, each without waiting for another
  * @param checkpointLogBytes the log growth after which a checkpoint is written
  * @param freeDiskBytes one group's share of the free disk space
+ * @param heapBytes one group's share of the heap
+ * @param members returns the known store nodes, running or not, on any thread
  */
 public record ReplicaContext(
     String nodeName,
@@ -18,4 +23,6 @@ public record ReplicaContext(
     DatabaseOptions databaseOptions,
     Executor blockingExecutor,
     long checkpointLogBytes,
-    LongSupplier freeDiskBytes) {}
+    LongSupplier freeDiskBytes,
+    long heapBytes,
+    Supplier<List<StoreMember>> members) {}

@@ -29,6 +29,9 @@ public final class ReplicaLeadership {
   private static final long RESIGNATION_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final long CATCH_UP_CHECK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** A leader reports no voters during a change, and commands and peers poll for them. */
+  private static final long VOTER_CHANGE_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /** A leader holds an entry's commands, its encoding and its compressed form. */
   private static final int LEADER_COPY_COUNT = 3;
 
@@ -45,8 +48,8 @@ public final class ReplicaLeadership {
   private final NodeImpl node;
   private final Supplier<RaftEndpoint> endpoint;
   private final int groupId;
-  private final PeerHeaps peerHeaps = new PeerHeaps();
   private volatile boolean isChangingVoters;
+  private volatile long nextVoterChangeNanos = System.nanoTime();
   private volatile List<String> candidateRanking = List.of();
   private volatile long resignedUntilNanos = System.nanoTime();
 
@@ -133,9 +136,13 @@ public final class ReplicaLeadership {
 
   /**
    * Starts a configuration change on a leader. A new voter first catches up. A failure or a
-   * transfer of leadership before that leaves the voters unchanged.
+   * transfer of leadership before that leaves the voters unchanged. Does nothing for {@link
+   * #VOTER_CHANGE_RETRY_NANOS} after a failure.
    */
   public void changeVoters(List<String> voters) {
+    if (System.nanoTime() - nextVoterChangeNanos < 0) {
+      return;
+    }
     isChangingVoters = true;
     context
         .blockingExecutor()
@@ -146,6 +153,9 @@ public final class ReplicaLeadership {
                     status -> {
                       LOGGER.info(
                           "Changing the voters of group {} to {}: {}", groupId, voters, status);
+                      if (!status.isOk()) {
+                        nextVoterChangeNanos = System.nanoTime() + VOTER_CHANGE_RETRY_NANOS;
+                      }
                       isChangingVoters = false;
                     }));
   }
@@ -230,11 +240,11 @@ public final class ReplicaLeadership {
 
   long getMaxEntryBytes() {
     List<String> voters = getVoters();
-    context
-        .transport()
-        .listStatuses()
-        .forEach(peer -> peerHeaps.recordSize(peer.name(), peer.heapBytes()));
-    long heapBytes = Math.min(Runtime.getRuntime().maxMemory(), peerHeaps.getMinBytes(voters));
+    // A stopped voter counts too, because it must take the entries that are written in its absence.
+    long heapBytes =
+        Math.min(
+            Runtime.getRuntime().maxMemory(),
+            StoreMember.getMinHeapBytes(context.members().get(), voters));
     // A smaller group can grow, and needs the same reserve for its checkpoints.
     int copyCount =
         LEADER_COPY_COUNT

@@ -21,6 +21,7 @@ class MembershipTest {
     return new Membership(
         new StoreNodeConfig(
             name, Path.of(name), "test", 1, ADDRESSES, "", null, true, 1, replicaCount),
+        1 << 30,
         List.of(savedMembers));
   }
 
@@ -35,6 +36,22 @@ class MembershipTest {
     assertThat(createMembership("a", 3, seed).getReplicaCount()).isEqualTo(3);
     assertThat(createMembership("a", null, createMember(0)).getReplicaCount()).isEqualTo(3);
     assertThat(createMembership("a", null).getReplicaCount()).isEqualTo(3);
+  }
+
+  @Test
+  void heapOfPeerCountsUntilItLeavesTheVotersOrReportsAnotherSize() {
+    StoreMember small = createMembership("a", 3).listMembers().getFirst().withHeapBytes(100);
+    Membership peer =
+        createMembership("b", 3, small, new StoreMember("c", "c:1", null, false, 1, 3));
+    List<String> voters = List.of("a", "b", "c", "d");
+    assertThat(StoreMember.getMinHeapBytes(peer.listMembers(), voters)).isEqualTo(100);
+    assertThat(StoreMember.getMinHeapBytes(peer.listMembers(), List.of("b", "c", "d")))
+        .isEqualTo(1 << 30);
+
+    peer.mergeMembers(createMembership("a", 3, small).listMembers());
+    peer.mergeMembers(List.of(small));
+
+    assertThat(StoreMember.getMinHeapBytes(peer.listMembers(), voters)).isEqualTo(1 << 30);
   }
 
   @Test

@@ -39,6 +39,11 @@ class PeerTransportTest implements PeerTransport.Handler {
   }
 
   @Override
+  public boolean isLatestIncarnation(NodeStatus status) {
+    return true;
+  }
+
+  @Override
   public void handleRequest(int groupId, Message request, Consumer<Message> responder) {
     responder.accept(Empty.getDefaultInstance());
   }

@@ -41,7 +41,9 @@ class ElectionsTest {
               null,
               resources.getBlockingExecutor(),
               0,
-              () -> 0);
+              () -> 0,
+              0,
+              List::of);
       for (int groupId = 0; groupId < groupCount; groupId++) {
         Elections elections = new Elections(groupId, context, node, List::of);
         Timer timer =

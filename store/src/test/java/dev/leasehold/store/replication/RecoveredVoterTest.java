@@ -68,6 +68,11 @@ class RecoveredVoterTest {
             network,
             new PeerTransport.Handler() {
               @Override
+              public boolean isLatestIncarnation(PeerMessage.NodeStatus status) {
+                return true;
+              }
+
+              @Override
               public PeerMessage.NodeStatus getLocalStatus() {
                 return new PeerMessage.NodeStatus(
                     "test",

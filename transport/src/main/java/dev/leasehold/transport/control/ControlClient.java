@@ -60,7 +60,7 @@ public final class ControlClient implements AutoCloseable {
   private volatile int shardCount;
   private volatile boolean isClosed;
   private @Nullable NodeAgent agent;
-  private int missedHeartbeatCount;
+  private volatile int missedHeartbeatCount;
 
   /** Takes over {@code router}, which must not have been started. */
   public ControlClient(ClusterRouter router) {
@@ -82,6 +82,11 @@ public final class ControlClient implements AutoCloseable {
   /** Returns the number of shards. It is known once a configuration has arrived. */
   public int getShardCount() {
     return shardCount;
+  }
+
+  /** Returns whether the control group's leader answers the heartbeats of a registered node. */
+  public boolean reachesLeader() {
+    return missedHeartbeatCount <= MAX_MISSED_HEARTBEATS;
   }
 
   /** Returns the latest configuration received, or {@link ClusterConfiguration#INITIAL}. */
@@ -223,7 +228,7 @@ public final class ControlClient implements AutoCloseable {
   }
 
   private void sendHeartbeat() {
-    if (agent != null) {
+    if (agent != null && !agent.isSuperseded()) {
       NodeInfo info = agent.getInfo();
       sendRequest(
               new ControlRequest.Heartbeat(
@@ -237,7 +242,7 @@ public final class ControlClient implements AutoCloseable {
                   loaded.numbers().forEach(this::fetchRelease);
                 }
                 missedHeartbeatCount = failure == null ? 0 : missedHeartbeatCount + 1;
-                if (missedHeartbeatCount > MAX_MISSED_HEARTBEATS) {
+                if (!reachesLeader()) {
                   readThroughShard();
                 }
               });

@@ -21,5 +21,10 @@ public interface NodeAgent {
   /** Returns the load since the previous call. */
   NodeStatistics sampleStatistics();
 
+  /** Returns whether another process has this node's name, so that this one sends no heartbeat. */
+  default boolean isSuperseded() {
+    return false;
+  }
+
   CompletableFuture<NodeResult> executeCommand(NodeCommand command);
 }

@@ -1,5 +1,7 @@
 package dev.leasehold.transport.netty;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
@@ -15,6 +17,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -114,9 +117,21 @@ public final class ReloadingCertificate<T> implements Supplier<T> {
 
   private PemFiles readFiles() throws IOException {
     return new PemFiles(
-        Files.readAllBytes(certificateFile),
-        Files.readAllBytes(keyFile),
-        authorityFile == null ? new byte[0] : Files.readAllBytes(authorityFile));
+        readPem(certificateFile),
+        readPem(keyFile),
+        authorityFile == null ? new byte[0] : readPem(authorityFile));
+  }
+
+  /** Strips each line, because Netty ends a block's content at the first space. */
+  private static byte[] readPem(Path file) throws IOException {
+    // PEM is ASCII, but the comments around its blocks can have any bytes.
+    String text = Files.readString(file, ISO_8859_1);
+    if (!text.contains("-BEGIN")) {
+      throw new IOException(
+          "cannot use %s: it has no BEGIN line; expected PEM text in ASCII or UTF-8, not UTF-16 or DER"
+              .formatted(file));
+    }
+    return text.lines().map(String::strip).collect(Collectors.joining("\n")).getBytes(ISO_8859_1);
   }
 
   private T createCheckedContexts(PemFiles candidate) throws IOException {

@@ -7,12 +7,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NodeCredentialsTest {
   private static final List<String> HOSTS = List.of("localhost");
@@ -75,6 +79,25 @@ class NodeCredentialsTest {
     Thread.sleep(RELOAD_MILLIS);
     assertThat(canConnect(oldPeer, newPeer)).isTrue();
     assertThat(canConnect(newPeer, oldPeer)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE})
+  void ignoresSpacesAroundLinesAndNamesUtf16File(String name) throws IOException {
+    CredentialFiles.createCertificates(directory, HOSTS, 1);
+    NodeCredentials peer = NodeCredentials.load(directory);
+    Path file = directory.resolve(name);
+    String text = Files.readString(file);
+
+    for (String lineEnd : List.of(" \n", " \t\r\n", "\n  ")) {
+      Files.writeString(file, text.replace("\n", lineEnd));
+      assertThat(canConnect(NodeCredentials.load(directory), peer)).isTrue();
+    }
+    for (Charset charset : List.of(StandardCharsets.UTF_16, StandardCharsets.UTF_16LE)) {
+      Files.writeString(file, text, charset);
+      assertThatThrownBy(() -> NodeCredentials.load(directory))
+          .hasMessageContainingAll(file.toString(), "not UTF-16");
+    }
   }
 
   @Test

@@ -145,8 +145,8 @@ final class ImportGate {
   }
 
   /** A running gateway creates its objects under random IDs, which no file can have. */
-  private static boolean mayHaveLine(StoredObject object) {
-    return object.isImportable()
+  private boolean mayHaveLine(StoredObject object) {
+    return object.isImportable(state.getSettings())
         && !ObjectIds.getType(object.id).equals(RuntimeTypes.GATEWAY.name());
   }
 }

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -68,6 +69,8 @@ final class LeaseMonitor {
   private record Confirmation(
       long endNanos, long leaseNanos, long storeTimeMillis, long timeUncertaintyMillis) {}
 
+  private record RenewalResult(WorkerMessage.Renewed reply, WorkerMessage.Renew remainder) {}
+
   LeaseMonitor(
       LeaderTerm term,
       ShardState state,
@@ -102,6 +105,15 @@ final class LeaseMonitor {
         : () -> completeRenewal(link, unanswered);
   }
 
+  /**
+   * Answers a {@link WorkerMessage.FallbackRenew} on any thread. It never waits for a quorum, and
+   * {@code link} does not replace the timers' link, on which renewals may be waiting for one.
+   */
+  Runnable answerFallback(ClientLink link, WorkerMessage.Renew renewal) {
+    link.sendUnordered(renewLeases(renewal, _ -> {}).reply());
+    return Leader.LinkHandler.NO_TASK;
+  }
+
   void removeTimer(Registration registration) {
     timers.remove(registration.id);
   }
@@ -111,15 +123,26 @@ final class LeaseMonitor {
    * without a recent quorum.
    */
   private WorkerMessage.Renew answerRenewal(ClientLink link, WorkerMessage.Renew renewal) {
-    Confirmation latest = confirmation;
-    if (latest == null) {
-      return renewal;
+    RenewalResult result = renewLeases(renewal, timer -> timer.link = link);
+    if (!result.reply().registrationIds().isEmpty()) {
+      link.sendUnordered(result.reply());
     }
+    return result.remainder();
+  }
+
+  /** Passes each timer to {@code beforeRenewal}. Renews nothing without a recent quorum. */
+  private RenewalResult renewLeases(
+      WorkerMessage.Renew renewal, Consumer<LeaseTimer> beforeRenewal) {
+    Confirmation latest = confirmation;
     long now = term.loop.getNanoTime();
     long durationNanos =
-        Math.min(Math.max(latest.leaseNanos(), renewal.requestedNanos()), latest.endNanos() - now);
-    if (durationNanos < WorkerMessage.MIN_LEASE_NANOS / 2) {
-      return renewal;
+        latest == null
+            ? 0
+            : Math.min(
+                Math.max(latest.leaseNanos(), renewal.requestedNanos()), latest.endNanos() - now);
+    if (latest == null || durationNanos < WorkerMessage.MIN_LEASE_NANOS / 2) {
+      return new RenewalResult(
+          new WorkerMessage.Renewed(List.of(), renewal.sendTimeNanos(), 0, 0, 0), renewal);
     }
     List<Long> renewedIds = new ArrayList<>();
     List<WorkerMessage.ExecutorLoad> unknown = new ArrayList<>();
@@ -129,23 +152,20 @@ final class LeaseMonitor {
         unknown.add(executor);
         continue;
       }
-      timer.link = link;
-      timer.loadPermille = executor.loadPermille();
-      timer.pauseNanos = Math.clamp(renewal.pauseNanos(), 0, LeaseTimer.MAX_PAUSE_NANOS);
+      beforeRenewal.accept(timer);
+      timer.recordReport(renewal.sendTimeNanos(), executor.loadPermille(), renewal.pauseNanos());
       if (timer.tryRenew(now, durationNanos)) {
         renewedIds.add(executor.registrationId());
       }
     }
-    if (!renewedIds.isEmpty()) {
-      link.sendUnordered(
-          new WorkerMessage.Renewed(
-              renewedIds,
-              renewal.sendTimeNanos(),
-              durationNanos,
-              latest.storeTimeMillis(),
-              latest.timeUncertaintyMillis()));
-    }
-    return renewal.withExecutors(unknown);
+    return new RenewalResult(
+        new WorkerMessage.Renewed(
+            renewedIds,
+            renewal.sendTimeNanos(),
+            durationNanos,
+            latest.storeTimeMillis(),
+            latest.timeUncertaintyMillis()),
+        renewal.withExecutors(unknown));
   }
 
   private void completeRenewal(ClientLink link, WorkerMessage.Renew renewal) {

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Measures the silence of one registration. Other threads than the sequencer use only {@link
- * #tryRenew} and the volatile fields.
+ * #tryRenew}, {@link #recordReport} and the volatile fields.
  *
  * <p>Time counts as silence only while the leader could have answered a renewal.
  */
@@ -29,7 +29,7 @@ final class LeaseTimer {
   volatile int loadPermille;
 
   /** The silence that the latest renewal announced. */
-  volatile long pauseNanos;
+  private volatile long pauseNanos;
 
   /** Renewals that wait for a quorum. Their worker sends no further ones meanwhile. */
   int unconfirmedCount;
@@ -39,6 +39,8 @@ final class LeaseTimer {
   private long durationNanos = WorkerMessage.MIN_LEASE_NANOS;
   private long leaseEndNanos;
   private boolean refusesRenewals;
+  private boolean hasReport;
+  private long reportSendNanos;
 
   private long checkedRenewalNanos;
   private long silenceNanos;
@@ -63,6 +65,16 @@ final class LeaseTimer {
     durationNanos = newDurationNanos;
     leaseEndNanos = nowNanos + Math.max(leaseEndNanos - nowNanos, newDurationNanos);
     return true;
+  }
+
+  /** Ignores a renewal that a later one has overtaken on the worker's other connection. */
+  synchronized void recordReport(long sendTimeNanos, int newLoadPermille, long newPauseNanos) {
+    if (!hasReport || sendTimeNanos - reportSendNanos >= 0) {
+      hasReport = true;
+      reportSendNanos = sendTimeNanos;
+      loadPermille = newLoadPermille;
+      pauseNanos = Math.clamp(newPauseNanos, 0, MAX_PAUSE_NANOS);
+    }
   }
 
   synchronized void refuseRenewals() {

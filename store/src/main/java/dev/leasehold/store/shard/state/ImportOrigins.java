@@ -23,7 +23,8 @@ public final class ImportOrigins {
       StoredObject object = state.objects.load(keys, index);
       CallKey origin =
           new CallKey(CALLER, Objects.requireNonNull(originDigestsById.get(object.id)));
-      if (!object.isImportable() && state.calls.canConsume(new StoredCallKey(object.id, origin))) {
+      if (!object.isImportable(state.settings)
+          && state.calls.canConsume(new StoredCallKey(object.id, origin))) {
         conflictingIds.add(object.id);
       }
       state.objects.evictIfUnused(object);

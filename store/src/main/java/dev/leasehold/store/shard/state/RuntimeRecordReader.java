@@ -18,8 +18,9 @@ public final class RuntimeRecordReader {
   private static final byte[] OMITTED_HANDLER_REPLY =
       ObjectReply.CODEC.encode(
           new ObjectReply.Failure(
-              ErrorCode.SCRIPT_ERROR,
-              "The handler was suspended during an export with --omit-open-work, and did not finish"));
+                  ErrorCode.SCRIPT_ERROR,
+                  "The handler was suspended during an export with --omit-open-work, and did not finish")
+              .withAfterSuspension(true));
 
   private final List<RuntimeRecord> records = new ArrayList<>();
   private byte[] lastKey = StorageKeys.EMPTY;

@@ -1,0 +1,211 @@
+package dev.leasehold.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.BytesValue;
+import com.google.protobuf.Empty;
+import com.google.protobuf.Message;
+import dev.leasehold.store.peer.Incarnation;
+import dev.leasehold.store.peer.PeerMessage.NodeStatus;
+import dev.leasehold.store.peer.PeerTransport;
+import dev.leasehold.store.peer.Reachability;
+import dev.leasehold.transport.ClusterRouter;
+import dev.leasehold.transport.machine.Polling;
+import dev.leasehold.transport.netty.NettyEventLoop;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs two processes under the name of one store node. */
+class DuplicateNodeTest {
+  /** The number of a process whose clock is far ahead. */
+  private static final long HIGHEST_NUMBER = Long.MAX_VALUE / 2;
+
+  @TempDir Path directory;
+
+  @Test
+  void replacedMachineVotesOnlyAfterItsReplacementHasStopped() throws Exception {
+    try (StoreFixture cluster = new StoreFixture(directory, 1, "a", "b", "c")) {
+      cluster.startNodes("a", "b", "c");
+      cluster.appendElements(5);
+      cluster.waitUntilReady();
+      cluster.stopNodes("a");
+      cluster.assignAddress("replacement");
+      Map<String, String> addresses = new TreeMap<>(cluster.addresses);
+      addresses.put("a", cluster.addresses.remove("replacement"));
+      addresses.remove("replacement");
+      cluster.startNode(
+          new StoreNodeConfig(
+              "a",
+              directory.resolve("replacement"),
+              "test",
+              1,
+              addresses,
+              addresses.get("a"),
+              null,
+              false));
+      cluster.waitUntilReady();
+      cluster.nodes.put("replacement", cluster.nodes.remove("a"));
+
+      cluster.startNodes("a");
+      // The restarted node connects to the old address.
+      cluster.stopNodes("c");
+      cluster.startNodes("c");
+      cluster.waitUntil(() -> cluster.nodes.get("c").isReady());
+      cluster.appendElements(5);
+      cluster.waitUntil(cluster.nodes.get("a")::isSuperseded);
+      try (StoreMaintenance maintenance =
+          new StoreMaintenance(
+              cluster.network,
+              List.copyOf(cluster.addresses.values()),
+              StoreFixture.TIMEOUT,
+              _ -> {})) {
+        assertThatThrownBy(() -> maintenance.removeNode("c"))
+            .hasMessageContaining("would leave 2 running");
+      }
+      cluster.waitUntil(() -> readAnnouncedAddresses(cluster, "a").contains(addresses.get("a")));
+      cluster.stopNodes("replacement", "b");
+      assertThatThrownBy(() -> cluster.readShard(Duration.ofMillis(2_500)))
+          .as("a read from the old machine and c")
+          .hasCauseInstanceOf(TimeoutException.class);
+
+      cluster.startNodes("b");
+      cluster.waitUntilReady();
+      cluster.stopNodes("c");
+      cluster.appendElements(1);
+    }
+  }
+
+  @Test
+  void supersededProcessClosesItsReplicasUntilItsSuccessorHasStopped() throws Exception {
+    try (StoreFixture cluster = new StoreFixture(directory, 1, "a", "b", "c")) {
+      cluster.startNodes("a", "b", "c");
+      cluster.appendElements(5);
+      cluster.waitUntilReady();
+      String name = cluster.findLeaderName(0).orElseThrow();
+      String peerName = name.equals("a") ? "b" : "a";
+      StoreNode node = cluster.nodes.get(name);
+
+      try (NettyEventLoop loop = new NettyEventLoop("successor")) {
+        PeerTransport successor =
+            new PeerTransport(
+                loop,
+                cluster.network,
+                new FakeProcess(name, cluster.addresses.get(name), HIGHEST_NUMBER));
+        cluster.waitUntil(
+            () -> {
+              loop.execute(
+                  () ->
+                      successor.maintainConnections(
+                          Map.of(peerName, cluster.addresses.get(peerName))));
+              return node.listReplicas().isEmpty();
+            });
+        cluster.waitUntil(() -> !node.isReady());
+        cluster.appendElements(5);
+      }
+
+      cluster.waitUntilReady();
+      cluster.stopNodes(peerName);
+      cluster.appendElements(1);
+      assertThat(node.listReplicas()).hasSize(2);
+    }
+  }
+
+  @Test
+  void restartedNodeStillRefusesSupersededProcess() throws Exception {
+    try (StoreFixture cluster = new StoreFixture(directory, 1, "a", "b", "c");
+        NettyEventLoop loop = new NettyEventLoop("processes")) {
+      cluster.startNodes("a", "b", "c");
+      cluster.appendElements(1);
+      cluster.waitUntilReady();
+      cluster.stopNodes("a", "b", "c");
+      cluster.startNodes("b");
+
+      for (long number : List.of(1L, HIGHEST_NUMBER)) {
+        PeerTransport process =
+            new PeerTransport(
+                loop, cluster.network, new FakeProcess("a", cluster.addresses.get("a"), number));
+        boolean isAnswered =
+            Polling.waitUntil(
+                number == 1 ? Duration.ofSeconds(1) : StoreFixture.TIMEOUT,
+                Duration.ofMillis(50),
+                () -> {
+                  CompletableFuture<Message> response = new CompletableFuture<>();
+                  loop.execute(
+                      () -> process.maintainConnections(Map.of("b", cluster.addresses.get("b"))));
+                  process.sendRequest("b", 0, Empty.getDefaultInstance(), response::complete);
+                  return response.join() instanceof BytesValue;
+                });
+        assertThat(isAnswered)
+            .as("a recovery query of incarnation %d", number)
+            .isEqualTo(number != 1);
+      }
+    }
+  }
+
+  /** Returns the addresses that a worker gets from the first node that it connects to. */
+  private static List<String> readAnnouncedAddresses(StoreFixture cluster, String name)
+      throws Exception {
+    CompletableFuture<List<String>> addresses = new CompletableFuture<>();
+    try (NettyEventLoop loop = new NettyEventLoop("worker")) {
+      ClusterRouter router =
+          new ClusterRouter(loop, cluster.network, List.of(cluster.addresses.get(name)));
+      router.start(
+          welcome -> {
+            addresses.complete(welcome.storeAddresses());
+            router.close();
+            return null;
+          });
+      return addresses.get(StoreFixture.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    }
+  }
+
+  /** A process that has taken {@code name} with {@code number}. */
+  private record FakeProcess(String name, String address, long number)
+      implements PeerTransport.Handler {
+
+    @Override
+    public NodeStatus getLocalStatus() {
+      return new NodeStatus(
+          "test",
+          1,
+          name,
+          address,
+          true,
+          false,
+          false,
+          System.currentTimeMillis(),
+          Reachability.NONE,
+          List.of(),
+          List.of(),
+          null,
+          false,
+          number,
+          List.of(new Incarnation(name, number, false)));
+    }
+
+    @Override
+    public boolean acceptStatus(NodeStatus status) {
+      return true;
+    }
+
+    @Override
+    public boolean isLatestIncarnation(NodeStatus status) {
+      return true;
+    }
+
+    @Override
+    public void handleRequest(int groupId, Message request, Consumer<Message> responder) {
+      throw new AssertionError("No node connects to this process");
+    }
+  }
+}
