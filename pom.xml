@@ -250,7 +250,8 @@
         <version>3.6.1</version>
         <configuration>
           <!-- No JVM of a test runs long enough to repay C2's compilations; see journal/cold-cluster-on-two-cores.md. -->
-          <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=240m -XX:+UseSerialGC</argLine>
+          <!-- Huge pages, which only Linux has, shorten the simulator's tests; see journal/ci-duration.md. -->
+          <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=240m -XX:+UseSerialGC -Xms1g -XX:+IgnoreUnrecognizedVMOptions -XX:+UseTransparentHugePages</argLine>
           <environmentVariables>
             <LEASEHOLD_STORE_JAVA_OPTIONS>-XX:TieredStopAtLevel=1</LEASEHOLD_STORE_JAVA_OPTIONS>
             <LEASEHOLD_WORKER_JAVA_OPTIONS>-XX:TieredStopAtLevel=1</LEASEHOLD_WORKER_JAVA_OPTIONS>

@@ -100,6 +100,7 @@ internal static class ClientTest
             await AssertFails(ErrorCodes.InvalidRequest, client.CallAsync("counter/cs", "add", 9007199254740993m));
             await AssertFails(ErrorCodes.InvalidRequest, client.CallAsync("counter/cs", "add", new[] { 9007199254740993.00m }));
             await AssertFails(ErrorCodes.InvalidRequest, client.CallAsync("counter/cs", "add", ulong.MaxValue));
+            await AssertFails(ErrorCodes.InvalidRequest, client.CallAsync("counter/cs", "add", 76561197960287900L));
             await AssertFails(ErrorCodes.NotFound, client.SubscribeAsync("dragon/1", RecordEvents(new ConcurrentQueue<string>())));
         }
         var neverAuthenticated = new LeaseholdClient(Urls, () => new TaskCompletionSource<string>().Task);

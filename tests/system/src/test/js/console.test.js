@@ -105,6 +105,7 @@ test("shows no node as down while the control group does not answer", async (con
   await page.route("**/v1/admin/status", (route) => route.fulfill({ json }));
   await page.goto(`${urls[0]}/console#token=${token}`);
   assert.match(await page.locator("#nodes tr", { hasText: "worker-1" }).textContent(), /unknown/);
+  assert.match(await page.textContent("#summary"), /Active objects–/);
 });
 
 /** Creates counter/console-0, calls a few other counters repeatedly, and returns a function that stops. */

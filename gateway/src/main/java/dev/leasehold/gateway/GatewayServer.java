@@ -85,7 +85,7 @@ public final class GatewayServer implements AutoCloseable {
       Routes routes,
       MeterRegistry registry)
       throws IOException {
-    authenticator = new Authenticator(clockMillis);
+    authenticator = new Authenticator(clockMillis, () -> readiness.isCutOff(System.nanoTime()));
     quotas = new PlayerQuotas(config.playerRequestsPerSecond());
     CallMetrics metrics = new CallMetrics(registry);
     AssetRoutes.register(routes);

@@ -27,6 +27,11 @@ final class Readiness {
     lastContactNanos = nowNanos;
   }
 
+  /** Returns whether a gateway that has reached a shard before has lost all of them. */
+  synchronized boolean isCutOff(long nowNanos) {
+    return hasReachedAnyShard && nowNanos - lastContactNanos >= MAX_OUTAGE_NANOS;
+  }
+
   synchronized boolean isReady(boolean reachesEveryShard, long nowNanos) {
     if (reachesEveryShard) {
       recordContact(nowNanos);
@@ -34,6 +39,6 @@ final class Readiness {
     hasStarted |=
         reachesEveryShard
             || (hasReachedAnyShard && nowNanos - firstContactNanos >= MAX_START_NANOS);
-    return hasStarted && nowNanos - lastContactNanos < MAX_OUTAGE_NANOS;
+    return hasStarted && !isCutOff(nowNanos);
   }
 }

@@ -89,6 +89,28 @@ class IdentityProviderTest {
   }
 
   @Test
+  void answersPingWhileFetchingKeys() throws Exception {
+    RawClient player = gateway.connect().upgrade(null);
+    responseGate = new CompletableFuture<>();
+    String call = "{'id':%d,'op':'call','object':'orc/mock-bob','method':'get','args':'%s'}";
+    String token = signClaims(signingKey, createClaims().subject("bob"));
+    try {
+      player.sendMessage("{'id':1,'op':'authenticate','token':'" + token + "'}");
+      player.sendMessage(call.formatted(2, ""));
+
+      assertThat(player.exchangeMessage("{'id':3,'op':'ping'}").path("id").asInt()).isEqualTo(3);
+      // This call stops the reading, which must continue after the verification.
+      player.sendMessage(call.formatted(4, "x".repeat(20_000)));
+    } finally {
+      responseGate.complete(null);
+    }
+    for (int id : List.of(1, 2, 4)) {
+      assertThat(player.readMessage().path("id").asInt()).isEqualTo(id);
+    }
+    assertThat(player.exchangeMessage("{'id':5,'op':'ping'}").has("result")).isTrue();
+  }
+
+  @Test
   void cachesKeysAndFollowsRotationAndRemoval() throws Exception {
     assertThat(sendCall(signClaims(signingKey, createClaims()))).isEqualTo(200);
     assertThat(sendCall(signClaims(signingKey, createClaims().subject("bob")))).isEqualTo(200);

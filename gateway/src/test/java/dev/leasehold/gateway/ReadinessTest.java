@@ -17,6 +17,14 @@ class ReadinessTest {
   }
 
   @Test
+  void isCutOffOnlyAfterItHasLostEveryShard() {
+    assertThat(readiness.isCutOff(SECONDS.toNanos(60))).isFalse();
+    readiness.recordContact(SECONDS.toNanos(60));
+    assertThat(readiness.isCutOff(SECONDS.toNanos(62))).isFalse();
+    assertThat(readiness.isCutOff(SECONDS.toNanos(63))).isTrue();
+  }
+
+  @Test
   void newWorkerWaitsOnlyBrieflyForShardThatIsDown() {
     assertThat(readiness.isReady(false, SECONDS.toNanos(60))).isFalse();
     readiness.recordContact(SECONDS.toNanos(60));

@@ -2,6 +2,7 @@ package dev.leasehold.script;
 
 import dev.leasehold.protocol.object.ObjectEvent;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,11 +52,13 @@ public interface ScriptHost {
    * ScriptInstance#estimateHeapBytes} already includes its changes.
    *
    * @param stateGrowthBytes what the step added to that estimate; may be negative
-   * @param timerCount the number of timers that the step sets
-   * @param timerBytes the total length of their names, methods and arguments
+   * @param sleepCount the number of sleeps and service requests that the step begins
+   * @param timerBytes for each timer that the step changes, the length of its name, method and
+   *     arguments afterwards, or 0 if it is cancelled
    * @return the message with which the handler fails, or null
    */
-  default @Nullable String checkGrowth(long stateGrowthBytes, int timerCount, long timerBytes) {
+  default @Nullable String checkGrowth(
+      long stateGrowthBytes, int sleepCount, Map<String, Integer> timerBytes) {
     return null;
   }
 

@@ -16,19 +16,28 @@ import dev.leasehold.script.ScriptInstance;
 import dev.leasehold.script.ScriptLimits;
 import dev.leasehold.script.StoreConstraints;
 import dev.leasehold.worker.executor.DeferredRequests;
+import java.time.Duration;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes copies of objects, and migrates them on a temporary engine with the executors' limits.
  */
 final class ScriptObjectCopies implements ObjectCopies {
+  /** A migration that passes its CPU limit takes 10 s on each copy of a sample. */
+  private static final Duration MAX_BASELINE_FAILURE_TIME = Duration.ofSeconds(20);
+
   @Override
   public Summary summarizeObject(ObjectImage image) {
     try {
@@ -43,33 +52,61 @@ final class ScriptObjectCopies implements ObjectCopies {
     }
   }
 
-  /** Uses a thread of its own, because the watchdog may stop the thread that runs a script. */
   @Override
   public Optional<String> findMigrationFailure(
       Release release,
       int targetVersion,
       ToLongFunction<String> getMaxTurnBytes,
       Stream<ObjectImage> images) {
+    return migrateCopies(release, null, targetVersion, getMaxTurnBytes, images);
+  }
+
+  @Override
+  public Optional<String> findNewMigrationFailure(
+      Release release,
+      Release baseline,
+      int targetVersion,
+      ToLongFunction<String> getMaxTurnBytes,
+      Stream<ObjectImage> images) {
+    return migrateCopies(release, baseline, targetVersion, getMaxTurnBytes, images);
+  }
+
+  /** Uses a thread of its own, because the watchdog may stop the thread that runs a script. */
+  private static Optional<String> migrateCopies(
+      Release release,
+      @Nullable Release baseline,
+      int targetVersion,
+      ToLongFunction<String> getMaxTurnBytes,
+      Stream<ObjectImage> images) {
     CompletableFuture<Optional<String>> outcome = new CompletableFuture<>();
+    AtomicBoolean isRunningBaseline = new AtomicBoolean();
     Consumer<String> onUnstoppableStep =
-        objectId -> outcome.complete(Optional.of("the migration of " + objectId + " does not end"));
+        objectId ->
+            outcome.complete(
+                isRunningBaseline.get()
+                    ? Optional.empty()
+                    : Optional.of("the migration of " + objectId + " does not end"));
     try {
       return outcome
           .completeAsync(
               () -> {
                 try (ScriptEngine engine =
                     ScriptEngine.create(ScriptLimits.DEFAULT, onUnstoppableStep)) {
-                  // Compiles the release only if there is an object to check.
+                  // Compiles a release only if there is an object to check.
                   IdentityHashMap<Release, LoadedRelease> loaded = new IdentityHashMap<>();
-                  return images
-                      .flatMap(
-                          image ->
-                              migrateCopy(
-                                  loaded.computeIfAbsent(release, engine::loadRelease),
-                                  targetVersion,
-                                  getMaxTurnBytes.applyAsLong(image.header().objectId()),
-                                  image)
-                                  .stream())
+                  BiFunction<Release, ObjectImage, Optional<String>> migrate =
+                      (scripts, image) -> {
+                        isRunningBaseline.set(scripts.equals(baseline));
+                        return migrateCopy(
+                            loaded.computeIfAbsent(scripts, engine::loadRelease),
+                            targetVersion,
+                            getMaxTurnBytes.applyAsLong(image.header().objectId()),
+                            image);
+                      };
+                  return (baseline == null
+                          ? images
+                          : skipFailures(images, image -> migrate.apply(baseline, image)))
+                      .flatMap(image -> migrate.apply(release, image).stream())
                       .findFirst();
                 }
               },
@@ -83,6 +120,21 @@ final class ScriptObjectCopies implements ObjectCopies {
     } catch (CompletionException error) {
       throw error.getCause() instanceof RuntimeException cause ? cause : error;
     }
+  }
+
+  /** Ends once the failures have taken {@link #MAX_BASELINE_FAILURE_TIME}. */
+  private static Stream<ObjectImage> skipFailures(
+      Stream<ObjectImage> images, Function<ObjectImage, Optional<String>> findFailure) {
+    AtomicLong failureNanos = new AtomicLong();
+    return images
+        .takeWhile(_ -> failureNanos.get() < MAX_BASELINE_FAILURE_TIME.toNanos())
+        .filter(
+            image -> {
+              long startNanos = System.nanoTime();
+              boolean hasFailed = findFailure.apply(image).isPresent();
+              failureNanos.addAndGet(hasFailed ? System.nanoTime() - startNanos : 0);
+              return !hasFailed;
+            });
   }
 
   private static Optional<String> migrateCopy(

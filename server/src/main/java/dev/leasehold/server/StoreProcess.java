@@ -52,7 +52,7 @@ public final class StoreProcess implements NodeAgent, AutoCloseable {
     store = StoreNode.start(config, network, metrics.getRegistry(), StoreProcess::haltProcess);
 
     Routes routes = new Routes();
-    ProbeRoutes.register(routes, store::isReady, metrics.getRegistry());
+    ProbeRoutes.register(routes, store::isReady, () -> true, () -> true, metrics.getRegistry());
     Supplier<SslContext> sslContext = node.createSslContext();
     probes = HttpServer.serveRoutes(httpAddress, sslContext, routes);
     String host = NettyNetwork.parseAddress(config.getAddress()).getHostString();
@@ -91,6 +91,11 @@ public final class StoreProcess implements NodeAgent, AutoCloseable {
         config.zone(),
         store.getGroupIds(),
         FormatVersions.LATEST_VERSION);
+  }
+
+  @Override
+  public boolean isSuperseded() {
+    return store.isSuperseded();
   }
 
   @Override

@@ -32,8 +32,11 @@ public final class WorkerOptions {
   @Option(
       names = "--executors",
       paramLabel = "N",
-      description = "Threads that run scripts. Default: half the cores.")
-  int executorCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
+      description =
+          "Threads that run scripts. Default: half the cores, and at most one per 32 MiB of heap.")
+  int executorCount =
+      selectExecutorCount(
+          Runtime.getRuntime().availableProcessors(), Runtime.getRuntime().maxMemory());
 
   @Option(
       names = "--gateway-threads",
@@ -77,5 +80,10 @@ public final class WorkerOptions {
       throw new IllegalArgumentException("--tls-certificate and --tls-key must be given together");
     }
     return ReloadingCertificate.loadServerContext(certificateFile, keyFile);
+  }
+
+  /** Each executor has a script engine and buffers of its own, which a small heap must hold. */
+  static int selectExecutorCount(int processorCount, long heapBytes) {
+    return Math.max(1, (int) Math.min(processorCount / 2, heapBytes / (32 << 20)));
   }
 }

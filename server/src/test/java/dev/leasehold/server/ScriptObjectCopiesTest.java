@@ -15,29 +15,50 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ScriptObjectCopiesTest {
+  private final ScriptObjectCopies copies = new ScriptObjectCopies();
+
   @Test
   void migrationFailsAboveTheTurnLimitOfItsShard() {
+    Release release = createRelease("state.text = 'x'.repeat(2000);");
+    ObjectImage image = createImage("box/a", "{}");
+
+    assertThat(copies.findMigrationFailure(release, 2, _ -> 3000, Stream.of(image))).isEmpty();
+    assertThat(copies.findMigrationFailure(release, 2, _ -> 1000, Stream.of(image)))
+        .hasValueSatisfying(message -> assertThat(message).contains("box/a", "heaps allow 1000"));
+  }
+
+  @Test
+  void failureOfTheBaselineExcusesOnlyItsOwnObject() {
+    Release baseline = createRelease("state.count = state.items.length;");
+    Release release = createRelease("state.count = state.items[0].length;");
+    ObjectImage blocked = createImage("box/blocked", "{}");
+    ObjectImage empty = createImage("box/empty", "{\"items\":[]}");
+
+    assertThat(copies.findNewMigrationFailure(release, baseline, 2, _ -> 3000, Stream.of(blocked)))
+        .isEmpty();
+    assertThat(
+            copies.findNewMigrationFailure(
+                release, baseline, 2, _ -> 3000, Stream.of(blocked, empty)))
+        .hasValueSatisfying(message -> assertThat(message).contains("box/empty"));
+  }
+
+  private static Release createRelease(String migration) {
     Map<String, String> sources =
         Map.of(
             "scripts/box.js",
             """
             import { defineObject } from "leasehold";
-            export default defineObject({
-              stateVersion: 2,
-              migrations: { 2(state) { state.text = "x".repeat(2000); } },
-            });
-            """);
-    Release release = new Release(2, sources, ScriptEngine.validate(sources));
-    ObjectLog log = ObjectLog.createEmpty("box/a");
-    log.getScript().setStateJson("{}".getBytes(UTF_8), 1);
-    ObjectImage image =
-        new ObjectImage(
-            new ObjectHeader("box/a", 0, 0, 0, 0, ObjectFlags.EXISTS, 0, 0, 0, null),
-            List.of(log.encodeChanges()));
-    ScriptObjectCopies copies = new ScriptObjectCopies();
+            export default defineObject({ stateVersion: 2, migrations: { 2(state) { %s } } });
+            """
+                .formatted(migration));
+    return new Release(2, sources, ScriptEngine.validate(sources));
+  }
 
-    assertThat(copies.findMigrationFailure(release, 2, _ -> 3000, Stream.of(image))).isEmpty();
-    assertThat(copies.findMigrationFailure(release, 2, _ -> 1000, Stream.of(image)))
-        .hasValueSatisfying(message -> assertThat(message).contains("box/a", "heaps allow 1000"));
+  private static ObjectImage createImage(String objectId, String stateJson) {
+    ObjectLog log = ObjectLog.createEmpty(objectId);
+    log.getScript().setStateJson(stateJson.getBytes(UTF_8), 1);
+    return new ObjectImage(
+        new ObjectHeader(objectId, 0, 0, 0, 0, ObjectFlags.EXISTS, 0, 0, 0, null),
+        List.of(log.encodeChanges()));
   }
 }

@@ -98,7 +98,11 @@ public final class WorkerNode implements AutoCloseable {
     this.scriptLog = scriptLog;
     metrics = new WorkerMetrics(meters);
     leaseRouter = new ClusterRouter(leaseLoop, leaseNetwork, config.storeAddresses());
-    leaseRenewer = new LeaseRenewer(config.name(), leaseRouter);
+    leaseRenewer =
+        new LeaseRenewer(
+            config.name(),
+            leaseRouter,
+            new ClusterRouter(leaseLoop, network, config.storeAddresses()));
   }
 
   /**

@@ -38,6 +38,18 @@ public final class AdminException extends IOException {
     return new AdminException(status, problem);
   }
 
+  /** Returns an error that the client has found, and that another attempt may not meet. */
+  public static AdminException createUnavailable(String detail) {
+    int status = ErrorCode.UNAVAILABLE.getHttpStatus();
+    return new AdminException(
+        status,
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("code", ErrorCode.UNAVAILABLE.getWireName())
+            .put("status", status)
+            .put("detail", detail));
+  }
+
   public int getStatus() {
     return status;
   }

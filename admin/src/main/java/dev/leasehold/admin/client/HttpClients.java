@@ -56,6 +56,9 @@ public final class HttpClients {
           CertificateFactory.getInstance("X.509").generateCertificates(input)) {
         trusted.setCertificateEntry("authority-" + trusted.size(), certificate);
       }
+      if (trusted.size() == 0) {
+        throw new IOException(certificateFile + " has no certificate");
+      }
       TrustManagerFactory factory =
           TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
       factory.init(trusted);
@@ -63,7 +66,9 @@ public final class HttpClients {
       context.init(null, factory.getTrustManagers(), null);
       return context;
     } catch (GeneralSecurityException e) {
-      throw new IOException(certificateFile + " is not a PEM certificate", e);
+      throw new IOException(
+          certificateFile + " is not a PEM certificate; expected ASCII or UTF-8 text, not UTF-16",
+          e);
     }
   }
 }

@@ -51,10 +51,14 @@ public final class WorkerSelector {
     return copy;
   }
 
-  /** Returns the first worker that is ready, or else any that answers. */
+  /**
+   * Returns the first worker that reaches every shard and the control group (status 200), or else
+   * every shard (203), or else one that is ready (206), or else any that answers.
+   */
   URI selectUrl() throws IOException, InterruptedException {
     BlockingQueue<Probe> probes = new LinkedBlockingQueue<>();
     int firstIndex = preferredIndex;
+    Probe bestReadyProbe = null;
     URI unreadyUrl = null;
     Throwable failure = null;
     for (int startedCount = 0, finishedCount = 0; finishedCount < urls.size(); ) {
@@ -62,20 +66,28 @@ public final class WorkerSelector {
         startProbe((firstIndex + startedCount++) % urls.size(), probes);
       }
       Probe probe = probes.poll(PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-      if (probe == null) {
+      if (probe == null && bestReadyProbe != null && startedCount == urls.size()) {
+        break;
+      } else if (probe == null) {
         continue;
       }
       finishedCount++;
       if (probe.status() == 200) {
         preferredIndex = probe.index();
         return urls.get(probe.index());
+      } else if (probe.status() == 203 || probe.status() == 206) {
+        if (bestReadyProbe == null || probe.status() < bestReadyProbe.status()) {
+          bestReadyProbe = probe;
+        }
       } else if (probe.failure() == null) {
         unreadyUrl = urls.get(probe.index());
       } else {
         failure = Objects.requireNonNullElse(probe.failure().getCause(), probe.failure());
       }
     }
-    if (unreadyUrl == null) {
+    if (bestReadyProbe != null) {
+      return urls.get(bestReadyProbe.index());
+    } else if (unreadyUrl == null) {
       throw new ConnectException(
           "no worker answers at %s%s (%s); check that the cluster is running"
               .formatted(
@@ -91,7 +103,7 @@ public final class WorkerSelector {
       probes.add(new Probe(index, 0, new ConnectException("the worker has no process")));
       return;
     }
-    HttpClients.fetchStatusCode(http, urls.get(index).resolve("/readyz"), PROBE_TIMEOUT)
+    HttpClients.fetchStatusCode(http, urls.get(index).resolve("/readyz?shards=all"), PROBE_TIMEOUT)
         .whenComplete(
             (status, failure) ->
                 probes.add(new Probe(index, status == null ? 0 : status, failure)));

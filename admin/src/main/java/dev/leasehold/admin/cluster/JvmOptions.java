@@ -83,6 +83,11 @@ public record JvmOptions(int coreCount, long memoryMebibytes) {
     if (isOversubscribed) {
       // Each JVM would repeat the same optimizing compilation, on cores that the load needs.
       options.add("-XX:TieredStopAtLevel=1");
+      // Interpreted nodes would be overloaded for their first seconds, and C1 needs no profile. See
+      // journal/cold-nodes-overloaded.md.
+      options.add("-XX:CompileThresholdScaling=0.1");
+      // C1 alone gets 48 MiB, of which a worker then fills over half within a minute.
+      options.add("-XX:ReservedCodeCacheSize=240m");
     } else if (role == NodeRole.WORKER) {
       options.add(formatFileOption("worker.options"));
     }

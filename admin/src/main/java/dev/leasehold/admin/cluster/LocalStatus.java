@@ -40,13 +40,17 @@ final class LocalStatus {
       row.put("name", node.name())
           .put("role", node.role().getLabel())
           .put("up", up)
-          .put("url", cluster.getUrl(node).toString())
-          .put("activeObjectCount", up ? row.path("activeObjectCount").asLong() : 0);
+          .put("url", cluster.getUrl(node).toString());
+      boolean isStore = node.role() == NodeRole.STORE;
+      if (!up || isStore) {
+        row.put("activeObjectCount", 0);
+      } else if (reported == null) {
+        row.putNull("activeObjectCount");
+      }
       Long pid = cluster.findProcess(node.name()).map(ProcessHandle::pid).orElse(null);
       if (pid != null || !up) {
         row.put("pid", pid);
       }
-      boolean isStore = node.role() == NodeRole.STORE;
       row.put("dataDirectory", isStore ? cluster.getDataDirectory(node.name()).toString() : null);
       rows.add(row);
     }

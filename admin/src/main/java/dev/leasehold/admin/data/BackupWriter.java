@@ -57,9 +57,9 @@ public final class BackupWriter {
             createdFiles.add(file);
             files.put(name, writeGroup(cut, groupId, file, progress));
           };
-      cut.runOnAllShards(copyGroup);
       // The control group is read after the cut, so it has every release that an object names.
       copyGroup.runOnShard(Frame.CONTROL_GROUP_ID);
+      cut.runOnAllShards(copyGroup);
       new BackupManifest(BackupManifest.FORMAT_VERSION, time, cut.getShardCount(), files)
           .writeTo(directory);
       DurableFiles.syncPath(directory);
@@ -103,6 +103,10 @@ public final class BackupWriter {
       byte[] afterKey = new byte[0];
       while (true) {
         ShardResponse.EntryPage page = cut.readEntries(groupId, afterKey);
+        // The control group's first page names the active release.
+        if (groupId == Frame.CONTROL_GROUP_ID && afterKey.length == 0) {
+          cut.requireUnchangedRelease();
+        }
         byte[] encoded = DataRoute.READ_ENTRIES.responseCodec().encode(page);
         output.writeInt(encoded.length);
         output.write(encoded);

@@ -14,8 +14,13 @@ import java.util.List;
 public record DataRoute<Q, R>(String name, Codec<Q> requestCodec, Codec<R> responseCodec) {
   /**
    * A consistent cut. Messages between objects were held for at most {@code holdMillis} to take it.
+   *
+   * @param activeRelease as of just before the cut
    */
-  public record Cut(long id, int shardCount, long holdMillis, long eventNumberOffset) {}
+  public record Cut(
+      long id, int shardCount, long holdMillis, long eventNumberOffset, int activeRelease) {}
+
+  public record ActiveRelease(int number) {}
 
   /** Asks for what follows the key or UTF-8 object ID {@code after}. An empty page is the last. */
   public record PageRequest(long cutId, int groupId, byte[] after) {}
@@ -30,16 +35,23 @@ public record DataRoute<Q, R>(String name, Codec<Q> requestCodec, Codec<R> respo
 
   public record ClusterTime(long timeMillis) {}
 
+  /** The size of the largest record that each shard accepts, indexed by shard ID. */
+  public record RecordLimits(List<Long> maxBytesByShard) {}
+
   /** What a cluster adopts once from the runtime file whose digest is {@code exportDigest}. */
   public record ExportedSettings(
       String exportDigest, long eventNumberOffset, List<String> disabledMethods) {}
 
   public static final DataRoute<ShardResponse.Done, DisabledMethods> READ_DISABLED_METHODS =
       defineRoute("read-disabled-methods", ShardResponse.Done.class, DisabledMethods.class);
+  public static final DataRoute<ShardResponse.Done, ActiveRelease> READ_ACTIVE_RELEASE =
+      defineRoute("read-active-release", ShardResponse.Done.class, ActiveRelease.class);
   public static final DataRoute<ShardResponse.Done, EventNumbering> READ_EVENT_NUMBERING =
       defineRoute("read-event-numbering", ShardResponse.Done.class, EventNumbering.class);
   public static final DataRoute<ShardResponse.Done, ClusterTime> READ_TIME =
       defineRoute("read-time", ShardResponse.Done.class, ClusterTime.class);
+  public static final DataRoute<ShardResponse.Done, RecordLimits> READ_RECORD_LIMITS =
+      defineRoute("read-record-limits", ShardResponse.Done.class, RecordLimits.class);
   public static final DataRoute<ExportedSettings, ShardResponse.Done> RECORD_IMPORT =
       defineRoute("record-import", ExportedSettings.class, ShardResponse.Done.class);
   public static final DataRoute<ShardRequest.ImportExpiredPeriods, ShardResponse.Done>

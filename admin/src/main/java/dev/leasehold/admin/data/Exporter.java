@@ -88,6 +88,8 @@ public final class Exporter {
       throws IOException, InterruptedException {
     try (Spool spool = new Spool();
         WorldCut cut = new WorldCut(client, allowsOpenWork)) {
+      // The cut lacks this setting, and reading the objects can take minutes.
+      DataRoute.DisabledMethods disabledMethods = cut.readDisabledMethods();
       Exporter exporter =
           new Exporter(
               output, spool, allowsOpenWork, cut.getEventNumbering().offset(), progressListener);
@@ -97,6 +99,7 @@ public final class Exporter {
       RuntimeFile.writeContent(
           exporter.linesDigest.digest(),
           cut,
+          disabledMethods,
           exporter.addedRecords,
           spool,
           exporter.historyPages,

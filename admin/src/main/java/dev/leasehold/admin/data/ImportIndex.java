@@ -20,6 +20,7 @@ final class ImportIndex {
   /** One line. */
   static final class Entry {
     final CheckedBatch.Line line;
+    final int lineBytes;
     private final String sourceName;
     private final long lineNumber;
 
@@ -37,10 +38,18 @@ final class ImportIndex {
     Spool.@Nullable Slice spooledHistory;
     private int unrankedItemCount;
 
-    Entry(CheckedBatch.Line line, String sourceName, long lineNumber) {
+    Entry(CheckedBatch.Line line, int lineBytes, String sourceName, long lineNumber) {
       this.line = line;
+      this.lineBytes = lineBytes;
       this.sourceName = sourceName;
       this.lineNumber = lineNumber;
+    }
+
+    void requireKnownTimerMethods() throws IOException {
+      if (line.unknownTimerMethod() != null) {
+        throw createError(
+            "a timer names the method '" + line.unknownTimerMethod() + "', which the type lacks");
+      }
     }
 
     IOException createError(String cause) {

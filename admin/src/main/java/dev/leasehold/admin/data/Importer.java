@@ -11,6 +11,7 @@ import dev.leasehold.object.bulk.CheckedBatch;
 import dev.leasehold.object.bulk.ImportBatch;
 import dev.leasehold.object.bulk.ObjectHistory;
 import dev.leasehold.protocol.CallIds;
+import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.shard.CallIdPeriod;
 import dev.leasehold.protocol.shard.ShardRequest;
@@ -108,7 +109,8 @@ public final class Importer {
                           .toList()));
           List<Entry> entries = new ArrayList<>(lines.size());
           for (CheckedBatch.Line line : checked.lines()) {
-            entries.add(new Entry(line, name, lines.get(entries.size()).number()));
+            NumberedLine source = lines.get(entries.size());
+            entries.add(new Entry(line, source.json().length, name, source.number()));
           }
           if (checked.error() != null) {
             errors.put(
@@ -135,11 +137,8 @@ public final class Importer {
           }
           mismatchCounts.merge(mismatch, 1, Integer::sum);
         }
-        if (entry.line.unknownTimerMethod() != null && !isExport) {
-          throw entry.createError(
-              "a timer names the method '"
-                  + entry.line.unknownTimerMethod()
-                  + "', which the type lacks");
+        if (!isExport) {
+          entry.requireKnownTimerMethods();
         }
         index.addEntry(entry);
       }
@@ -158,8 +157,32 @@ public final class Importer {
                 "warning: %s; its %d objects are kept, and run once it is deployed"
                     .formatted(mismatch, count)));
     index.assignStages();
+    checkRecordSizes();
     existing.checkBeforeImport();
     return index.size();
+  }
+
+  /** Compares lower bounds with the limits, so it refuses no object that its shard would accept. */
+  private void checkRecordSizes() throws IOException, InterruptedException {
+    List<Long> limits =
+        client
+            .sendRequest(DataRoute.READ_RECORD_LIMITS, new ShardResponse.Done())
+            .maxBytesByShard();
+    for (CheckedLines batch : unwrittenBatches.values()) {
+      for (Entry entry : batch.entries()) {
+        String objectId = entry.line.id();
+        boolean isSentInParts =
+            LineConverter.isSentInParts(
+                entry.lineBytes, index.getInventory(objectId).stream().map(item -> item.line.id()));
+        int byteCount = isSentInParts ? entry.line.timerBytes() : entry.line.recordBytes();
+        long maxBytes = limits.get(ObjectIds.getShardId(objectId, limits.size()));
+        if (byteCount > maxBytes) {
+          throw entry.createError(
+              "%s needs a record of at least %d bytes; the store nodes' heaps allow %d. Give them larger heaps"
+                  .formatted(objectId, byteCount, maxBytes));
+        }
+      }
+    }
   }
 
   private void checkRuntimeFile() throws IOException {

@@ -40,10 +40,11 @@ public final class InMemoryImport {
                     .toList()),
             new ImportRelease(manifest));
     for (CheckedBatch.Line line : checked.lines()) {
-      Entry entry = new Entry(line, sourceName, index.size() + 1L);
+      Entry entry = new Entry(line, lines.get(index.size()).length, sourceName, index.size() + 1L);
       if (line.releaseMismatch() != null) {
         throw entry.createError(line.releaseMismatch());
       }
+      entry.requireKnownTimerMethods();
       linesByEntry.put(entry, lines.get(index.size()));
       index.addEntry(entry);
     }

@@ -8,6 +8,7 @@ import dev.leasehold.protocol.shard.ShardResponse;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,9 +66,12 @@ final class LineConverter {
   }
 
   private static boolean isLongLine(ImportBatch.Line line) {
-    return line.json().length
-            + line.inventory().stream().mapToLong(item -> item.id().length()).sum()
-        > MAX_SENT_LINE_BYTES;
+    return isSentInParts(
+        line.json().length, line.inventory().stream().map(ImportBatch.HeldItem::id));
+  }
+
+  static boolean isSentInParts(int lineBytes, Stream<String> itemIds) {
+    return lineBytes + itemIds.mapToLong(String::length).sum() > MAX_SENT_LINE_BYTES;
   }
 
   /** A later deployment must not change the default {@code stateVersion} of the remaining lines. */

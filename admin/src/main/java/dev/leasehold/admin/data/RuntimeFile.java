@@ -99,6 +99,7 @@ public final class RuntimeFile {
   static void writeContent(
       byte[] linesDigest,
       WorldCut cut,
+      DataRoute.DisabledMethods disabledMethods,
       List<RuntimeRecord> addedRecords,
       Spool spool,
       List<Spool.Slice> historyPages,
@@ -128,7 +129,7 @@ public final class RuntimeFile {
       writePage(data, spool.readValue(page));
     }
     data.writeInt(0);
-    writePage(data, METHODS_CODEC.encode(cut.readDisabledMethods()));
+    writePage(data, METHODS_CODEC.encode(disabledMethods));
     data.writeInt(0);
     writePage(data, NUMBERING_CODEC.encode(cut.getEventNumbering()));
     data.writeInt(0);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.admin.client.AdminClient;
+import dev.leasehold.admin.client.AdminException;
 import dev.leasehold.admin.concurrent.TaskGroup;
 import dev.leasehold.protocol.shard.ObjectImage;
 import dev.leasehold.protocol.shard.ShardResponse;
@@ -127,6 +128,17 @@ final class WorldCut implements AutoCloseable {
   /** Returns the current setting, which may be later than the cut. */
   DataRoute.DisabledMethods readDisabledMethods() throws IOException, InterruptedException {
     return client.sendRequest(DataRoute.READ_DISABLED_METHODS, new ShardResponse.Done());
+  }
+
+  /** Throws if a release was activated since the cut. Its checks saw only later objects. */
+  void requireUnchangedRelease() throws IOException, InterruptedException {
+    int number =
+        client.sendRequest(DataRoute.READ_ACTIVE_RELEASE, new ShardResponse.Done()).number();
+    if (number != cut.activeRelease()) {
+      throw AdminException.createUnavailable(
+          "release %d replaced release %d while the cut was taken"
+              .formatted(number, cut.activeRelease()));
+    }
   }
 
   /** Runs {@code task} for all shards in parallel. */

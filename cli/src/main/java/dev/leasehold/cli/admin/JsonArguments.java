@@ -29,9 +29,20 @@ final class JsonArguments {
       }
     } catch (JsonProcessingException e) {
       throw new IOException(
-          "invalid JSON: " + e.getOriginalMessage().replaceFirst(" \\([^(]*\\[Source: .*", ""), e);
+          "invalid JSON%s: %s"
+              .formatted(
+                  describeSource(argument),
+                  e.getOriginalMessage().replaceFirst(" \\([^(]*\\[Source: .*|: enable `.*", "")),
+          e);
     }
     return new RawValue(text);
+  }
+
+  private static String describeSource(String argument) {
+    if (argument.equals("-")) {
+      return " in standard input, which must be UTF-8";
+    }
+    return argument.startsWith("@") ? " in " + argument.substring(1) + ", which must be UTF-8" : "";
   }
 
   private static String readText(String argument) throws IOException {

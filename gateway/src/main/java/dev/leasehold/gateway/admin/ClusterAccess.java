@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Blocking requests to the control group and the shards. Every failure is an {@link ApiException}.
  */
-public final class ClusterAccess {
+public class ClusterAccess {
   private static final Duration SHARD_TIMEOUT = Duration.ofSeconds(20);
 
   private final ControlClient control;

@@ -18,6 +18,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,12 +97,39 @@ public final class Deployer {
         targetNumber == null
             ? ReleaseHistory.fetchFromCluster(cluster).selectRollbackTarget()
             : targetNumber;
+    Release target = cluster.fetchRelease(number);
+    if (options.checks() != DeploymentOptions.Checks.NONE) {
+      requireKnownStateVersions(running.active(), target);
+    }
     return deployRelease(
         running,
-        running.keepWorldSettings(cluster.fetchRelease(number)),
+        running.keepWorldSettings(target),
         "rollback to release " + number,
         number,
         options);
+  }
+
+  /**
+   * The successor of a lost release's copy is trusted to define each state version as the lost
+   * releases did. For earlier scripts, that is certain only of version 1.
+   */
+  private void requireKnownStateVersions(Release active, Release target) {
+    // The latest scripts reverse their own migrations correctly, but a copy may not.
+    if ((active.copiedRelease() == 0 ? Stream.of(target) : Stream.of(active, target))
+        .flatMap(release -> release.manifest().types().stream())
+        .allMatch(type -> type.stateVersion() == 1)) {
+      return;
+    }
+    for (int number = active.number(); number >= target.number(); number--) {
+      if (cluster.fetchRelease(number).copiedRelease() != 0) {
+        throw new ApiException(
+            ErrorCode.REFUSED,
+            "release %d replaces a lost release, which may have defined a stateVersion differently than the target, release %d. Deploy the latest scripts, choose a later target, or skip the checks with --force"
+                .formatted(number, target.number()),
+            "incompatible_release",
+            null);
+      }
+    }
   }
 
   /** Deploys the scripts of the active canary to all objects. */

@@ -34,4 +34,15 @@ public interface ObjectCopies {
       int targetVersion,
       ToLongFunction<String> getMaxTurnBytes,
       Stream<ObjectImage> images);
+
+  /**
+   * Like {@link #findMigrationFailure} for forward migrations, but skips each copy on which those
+   * of {@code baseline} fail. It may end early if these take long.
+   */
+  Optional<String> findNewMigrationFailure(
+      Release release,
+      Release baseline,
+      int targetVersion,
+      ToLongFunction<String> getMaxTurnBytes,
+      Stream<ObjectImage> images);
 }

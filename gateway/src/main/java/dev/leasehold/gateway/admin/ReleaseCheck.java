@@ -41,6 +41,8 @@ final class ReleaseCheck {
 
   private record HandlerCode(int release, String typeName) {}
 
+  private record ReleaseTypes(ReleaseManifest manifest, boolean isCopy) {}
+
   private final ClusterAccess cluster;
   private final ObjectCopies copies;
   private final ObjectCaller caller;
@@ -50,7 +52,7 @@ final class ReleaseCheck {
   private final RemovedMethods removed;
   private final SuspendedHandlers handlers;
   private final Map<HandlerCode, Optional<String>> possibleUses = new HashMap<>();
-  private final Map<Integer, ReleaseManifest> manifests = new HashMap<>();
+  private final Map<Integer, ReleaseTypes> typesByRelease = new HashMap<>();
   private final Map<Integer, Long> maxTurnBytesByShard = new HashMap<>();
   private final AtomicLong checkedObjectCount = new AtomicLong();
 
@@ -94,6 +96,7 @@ final class ReleaseCheck {
         .filter(type -> checksTypes || next.manifest().findType(type.name()) != null)
         .forEach(type -> checkRemovals(type).ifPresent(problems::add));
     for (TypeManifest type : next.manifest().types()) {
+      checkRestoredType(type).ifPresent(problems::add);
       checkEarlierReversal(type).ifPresent(problems::add);
       checkMigrations(type, checksAll).ifPresent(problems::add);
     }
@@ -259,15 +262,27 @@ final class ReleaseCheck {
     }
     Set<String> removedMethods = new HashSet<>(current.methods());
     type.methods().forEach(removedMethods::remove);
-    if (removedMethods.isEmpty()) {
-      return Optional.empty();
-    }
+    return removedMethods.isEmpty()
+        ? Optional.empty()
+        : findTimerConflict(type, removedMethods::contains);
+  }
+
+  /** The objects of a removed type keep their timers. */
+  private Optional<String> checkRestoredType(TypeManifest type) {
+    return running.active().number() == 0
+            || running.listTypes().stream().anyMatch(current -> current.name().equals(type.name()))
+        ? Optional.empty()
+        : findTimerConflict(
+            type, method -> !type.methods().contains(method) && !method.startsWith("leasehold:"));
+  }
+
+  private Optional<String> findTimerConflict(TypeManifest type, Predicate<String> isRemoved) {
     return objects
         .readObjects(type.name(), header -> header.wakeTimeMillis() != 0)
         .flatMap(
             image ->
                 copies.summarizeObject(image).timerMethods().stream()
-                    .filter(removedMethods::contains)
+                    .filter(isRemoved)
                     .map(
                         method ->
                             "method %s.%s would be removed, but a pending timer of %s names it"
@@ -278,14 +293,32 @@ final class ReleaseCheck {
   private Optional<String> checkMigrations(TypeManifest type, boolean checksAll) {
     TypeManifest baseType = running.base().manifest().findType(type.name());
     boolean isNew = baseType == null || baseType.stateVersion() < type.stateVersion();
-    return type.stateVersion() > 1 && (isNew || checksAll)
-        ? runMigrations(
-            next,
-            type.name(),
-            type.stateVersion(),
-            version -> version < type.stateVersion(),
-            checksAll)
-        : Optional.empty();
+    if (type.stateVersion() == 1) {
+      return Optional.empty();
+    }
+    IntPredicate needsMigration = version -> version < type.stateVersion();
+    if (isNew || checksAll) {
+      return runMigrations(next, type.name(), type.stateVersion(), needsMigration, checksAll);
+    }
+    // Any file can change a migration. One that fails already must not block unrelated changes.
+    if (next.sources().equals(running.base().sources())) {
+      return Optional.empty();
+    }
+    // Both releases get the same sample, because another one would differ after any migration.
+    List<ObjectImage> sample =
+        selectByVersion(
+                objects.readSample(type.name(), header -> mayHaveVersion(header, needsMigration)),
+                needsMigration)
+            .toList();
+    if (copies
+        .findMigrationFailure(
+            next, type.stateVersion(), this::getOrFetchMaxTurnBytes, sample.stream())
+        .isEmpty()) {
+      checkedObjectCount.addAndGet(sample.size());
+      return Optional.empty();
+    }
+    return copies.findNewMigrationFailure(
+        next, running.base(), type.stateVersion(), this::getOrFetchMaxTurnBytes, sample.stream());
   }
 
   private Optional<String> checkReversal(
@@ -299,7 +332,7 @@ final class ReleaseCheck {
           version -> version > targetVersion,
           checksAll);
     }
-    return findObjectsAbove(typeName, targetVersion)
+    return findObjectsAbove(typeName, reversal)
         .findFirst()
         .map(
             objectId ->
@@ -345,7 +378,7 @@ final class ReleaseCheck {
    * afterwards.
    */
   private Stream<String> reverseObjects(String typeName, Release.Reversal reversal) {
-    Stream<String> objectIds = findObjectsAbove(typeName, reversal.stateVersion());
+    Stream<String> objectIds = findObjectsAbove(typeName, reversal);
     if (!hasReverseMigrations(typeName, reversal)) {
       return objectIds;
     }
@@ -376,11 +409,27 @@ final class ReleaseCheck {
     return objectIds.stream();
   }
 
-  private Stream<String> findObjectsAbove(String typeName, int stateVersion) {
+  private Stream<String> findObjectsAbove(String typeName, Release.Reversal reversal) {
+    int stateVersion = reversal.stateVersion();
     return selectIdsAbove(
         objects.readObjects(
-            typeName, header -> mayHaveVersion(header, version -> version > stateVersion)),
+            typeName,
+            header ->
+                !belongsToLostRelease(header, reversal)
+                    && mayHaveVersion(header, version -> version > stateVersion)),
         stateVersion);
+  }
+
+  /**
+   * The version of a lost release's object is not the withdrawn one. An unused import has no
+   * release. If the latest scripts, which replace a copy, change the version, then a lost release
+   * did, and its check found no import of the withdrawn version.
+   */
+  private boolean belongsToLostRelease(ObjectHeader header, Release.Reversal reversal) {
+    return reversal.maxObjectRelease() != 0
+        && (header.release() == 0
+            ? running.active().copiedRelease() != 0
+            : header.release() > reversal.maxObjectRelease());
   }
 
   private Stream<String> selectIdsAbove(Stream<ObjectImage> images, int stateVersion) {
@@ -397,13 +446,16 @@ final class ReleaseCheck {
   }
 
   /**
-   * An object has the version of its header's release. That of a fresh import is only in its log.
+   * An object has the version of its header's release. Only its log has the version of a fresh
+   * import, of a lost release's object, and of an object whose version was edited.
    */
   private boolean mayHaveVersion(ObjectHeader header, IntPredicate condition) {
-    TypeManifest type =
-        header.release() == 0
-            ? null
-            : findType(header.release(), ObjectIds.getType(header.objectId()));
+    if (header.release() == 0
+        || (header.flags() & ObjectFlags.VERSION_EDITED) != 0
+        || getOrFetchTypes(header.release()).isCopy()) {
+      return true;
+    }
+    TypeManifest type = findType(header.release(), ObjectIds.getType(header.objectId()));
     return type == null || condition.test(type.stateVersion());
   }
 
@@ -419,9 +471,16 @@ final class ReleaseCheck {
   }
 
   private @Nullable TypeManifest findType(int releaseNumber, String typeName) {
-    return manifests
-        .computeIfAbsent(releaseNumber, _ -> cluster.fetchRelease(releaseNumber).manifest())
-        .findType(typeName);
+    return getOrFetchTypes(releaseNumber).manifest().findType(typeName);
+  }
+
+  private ReleaseTypes getOrFetchTypes(int releaseNumber) {
+    return typesByRelease.computeIfAbsent(
+        releaseNumber,
+        _ -> {
+          Release release = cluster.fetchRelease(releaseNumber);
+          return new ReleaseTypes(release.manifest(), release.copiedRelease() != 0);
+        });
   }
 
   private long getOrFetchMaxTurnBytes(String objectId) {

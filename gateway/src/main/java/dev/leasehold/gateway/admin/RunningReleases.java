@@ -6,6 +6,7 @@ import dev.leasehold.protocol.release.Canary;
 import dev.leasehold.protocol.release.Release;
 import dev.leasehold.protocol.release.ReleaseManifest;
 import dev.leasehold.protocol.release.TypeManifest;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -44,19 +45,18 @@ record RunningReleases(Release active, Release base) {
   Release createSuccessor(Release scripts, @Nullable Integer canaryPercent) {
     Map<String, Release.Reversal> reversals = new TreeMap<>(active.reversals());
     for (TypeManifest type : scripts.manifest().types()) {
-      Release current = active.manifest().findType(type.name()) != null ? active : base;
-      TypeManifest currentType = current.manifest().findType(type.name());
-      if (currentType == null || type.stateVersion() >= currentType.stateVersion()) {
+      Release.ReplacedVersion current = findLatestVersion(type.name());
+      if (current == null || type.stateVersion() >= current.stateVersion()) {
         reversals.computeIfPresent(
             type.name(),
             (_, reversal) -> reversal.stateVersion() == type.stateVersion() ? reversal : null);
       } else if (canaryPercent == null) {
-        reversals.put(type.name(), new Release.Reversal(current.number(), type.stateVersion()));
+        reversals.put(type.name(), new Release.Reversal(current.release(), type.stateVersion()));
       } else {
         throw new ApiException(
             ErrorCode.REFUSED,
             "a canary cannot lower the stateVersion of type %s from %d to %d; roll back first"
-                .formatted(type.name(), currentType.stateVersion(), type.stateVersion()));
+                .formatted(type.name(), current.stateVersion(), type.stateVersion()));
       }
     }
     return new Release(
@@ -66,6 +66,20 @@ record RunningReleases(Release active, Release base) {
             canaryPercent == null ? null : createCanary(scripts, canaryPercent),
             reversals)
         .withPredecessor(active, base);
+  }
+
+  /** Returns the version of {@code typeName} in the last release that had it, or null. */
+  private Release.@Nullable ReplacedVersion findLatestVersion(String typeName) {
+    for (Release release : List.of(active, base)) {
+      TypeManifest type = release.manifest().findType(typeName);
+      if (type != null) {
+        return new Release.ReplacedVersion(typeName, type.stateVersion(), release.number());
+      }
+    }
+    return active.replacedVersions().stream()
+        .filter(version -> version.type().equals(typeName))
+        .max(Comparator.comparingInt(Release.ReplacedVersion::release))
+        .orElse(null);
   }
 
   /** Returns {@code scripts} with the current world settings instead of its own. */

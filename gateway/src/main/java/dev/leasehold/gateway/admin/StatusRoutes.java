@@ -11,6 +11,7 @@ import dev.leasehold.protocol.control.ControlResponse;
 import dev.leasehold.protocol.control.ControlResponse.NodeStatus;
 import dev.leasehold.protocol.control.LatencyBuckets;
 import dev.leasehold.protocol.control.NodeInfo;
+import dev.leasehold.protocol.control.NodeRole;
 import dev.leasehold.protocol.control.NodeStatistics;
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.protocol.shard.ShardRequest;
@@ -20,13 +21,13 @@ import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.control.ControlClient;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Reports nodes, shards, cluster-wide load, and whether the world is idle. */
 final class StatusRoutes {
@@ -86,7 +87,6 @@ final class StatusRoutes {
     ArrayNode shardRows = status.putArray("shards");
     describeGroup(
         status.putObject("controlGroup"), Frame.CONTROL_GROUP_ID, hasControlLeader, nodes);
-    Map<String, Long> leaseCounts = new HashMap<>();
     for (int shardId = 0; shardId < responses.size(); shardId++) {
       ShardResponse response = responses.get(shardId).join();
       ObjectNode row = shardRows.addObject().put("id", shardId);
@@ -99,22 +99,30 @@ final class StatusRoutes {
             .put("outboxMessageCount", shard.outboxMessageCount())
             .put("rejectedRecordCount", shard.rejectedRecordCount())
             .put("expiredRegistrationCount", shard.expiredRegistrationCount());
-        shard
-            .registrations()
-            .forEach(
-                registration ->
-                    leaseCounts.merge(
-                        registration.workerName(), (long) registration.objectCount(), Long::sum));
       }
     }
+    List<ShardResponse> shards = responses.stream().map(CompletableFuture::join).toList();
     for (NodeStatus node : nodes) {
       nodeRows.add(
-          describeNode(
-              node,
-              hasControlLeader && node.isUp(),
-              leaseCounts.getOrDefault(node.node().name(), 0L)));
+          describeNode(node, hasControlLeader && node.isUp(), countLeases(node.node(), shards)));
     }
     return status;
+  }
+
+  /** Returns null for a worker unless every shard has answered. */
+  static @Nullable Long countLeases(NodeInfo node, List<ShardResponse> shards) {
+    long leaseCount = 0;
+    for (ShardResponse response : shards) {
+      if (response instanceof ShardResponse.Status shard) {
+        for (var registration : shard.registrations()) {
+          leaseCount +=
+              registration.workerName().equals(node.name()) ? registration.objectCount() : 0;
+        }
+      } else if (node.role() == NodeRole.WORKER) {
+        return null;
+      }
+    }
+    return leaseCount;
   }
 
   private void describeGroup(
@@ -136,7 +144,8 @@ final class StatusRoutes {
     }
   }
 
-  private static ObjectNode describeNode(NodeStatus status, boolean isUp, long leaseCount) {
+  private static ObjectNode describeNode(
+      NodeStatus status, boolean isUp, @Nullable Long leaseCount) {
     NodeInfo node = status.node();
     ObjectNode row =
         JsonNodeFactory.instance

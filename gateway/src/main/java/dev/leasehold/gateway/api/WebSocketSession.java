@@ -34,6 +34,9 @@ final class WebSocketSession implements WebSocketConnection.Listener {
   /** The capacity reserved for the members around a message's payload. */
   private static final int ENVELOPE_BYTES = 96;
 
+  /** Above this size of {@link #deferredMessages}, further input stays in the socket. */
+  private static final int MAX_DEFERRED_BYTES = 16 << 10;
+
   private final WebSocketConnection socket;
   private final ObjectApi api;
   private final Authenticator authenticator;
@@ -48,8 +51,10 @@ final class WebSocketSession implements WebSocketConnection.Listener {
   private int unauthenticatedSeconds;
   private boolean hasSkippedEvents;
 
-  /** While a token is being verified: the requests that were read after it. */
+  /** While a token is being verified: the requests that were read after it, except pings. */
   private @Nullable List<byte[]> deferredMessages;
+
+  private long deferredBytes;
 
   WebSocketSession(
       WebSocketConnection socket,
@@ -65,8 +70,12 @@ final class WebSocketSession implements WebSocketConnection.Listener {
 
   @Override
   public void onMessage(byte[] message) {
-    if (deferredMessages != null) {
+    if (deferredMessages != null && !isPing(message)) {
       deferredMessages.add(message);
+      deferredBytes += ENVELOPE_BYTES + message.length;
+      if (deferredBytes > MAX_DEFERRED_BYTES) {
+        socket.pauseReading();
+      }
       return;
     }
     WebSocketRequest request = new WebSocketRequest();
@@ -85,6 +94,16 @@ final class WebSocketSession implements WebSocketConnection.Listener {
       }
     } catch (ApiException error) {
       refuseRequest(request, error);
+    }
+  }
+
+  private static boolean isPing(byte[] message) {
+    WebSocketRequest request = new WebSocketRequest();
+    try {
+      request.parseMessage(message);
+      return "ping".equals(request.operation);
+    } catch (ApiException _) {
+      return false;
     }
   }
 
@@ -209,7 +228,8 @@ final class WebSocketSession implements WebSocketConnection.Listener {
     }
     List<byte[]> laterMessages = new ArrayList<>();
     deferredMessages = laterMessages;
-    socket.pauseUntil(
+    deferredBytes = 0;
+    socket.resumeAfter(
         verification,
         () -> {
           try {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,7 @@ public final class Authenticator {
   private static final int MAX_CACHED_TOKENS = 50_000;
 
   private final LongSupplier clockMillis;
+  private final BooleanSupplier isCutOff;
   private final Map<String, Principal> verifiedTokens = new ConcurrentHashMap<>();
   private volatile List<TokenKey> keys = List.of();
 
@@ -29,7 +31,13 @@ public final class Authenticator {
   private volatile Map<String, ProviderVerifier> providers = Map.of();
 
   public Authenticator(LongSupplier clockMillis) {
+    this(clockMillis, () -> false);
+  }
+
+  /** {@code isCutOff} tells whether this worker reaches no shard, and so may lack a new key. */
+  public Authenticator(LongSupplier clockMillis, BooleanSupplier isCutOff) {
     this.clockMillis = clockMillis;
+    this.isCutOff = isCutOff;
   }
 
   public void setKeys(List<TokenKey> currentKeys) {
@@ -109,7 +117,20 @@ public final class Authenticator {
       throw ApiException.createGatewayUnavailable(
           "this worker has not received the token keys yet");
     }
-    return cachePrincipal(token, Tokens.verify(token, keys, getTime()));
+    try {
+      return cachePrincipal(token, Tokens.verify(token, keys, getTime()));
+    } catch (ApiException error) {
+      throw convertIfCutOff(error);
+    }
+  }
+
+  /** Leaves the refusal of a token to a worker whose keys are current. */
+  private ApiException convertIfCutOff(ApiException error) {
+    return error.getCode() == ErrorCode.UNAUTHENTICATED && isCutOff.getAsBoolean()
+        ? ApiException.createGatewayUnavailable(
+            "this worker reaches no shard, so its token keys may be outdated; according to them, "
+                + error.getMessage())
+        : error;
   }
 
   /** Returns whether the principal's token has neither expired nor lost its key. */
@@ -147,7 +168,7 @@ public final class Authenticator {
           try {
             result.complete(cachePrincipal(token, verifyWithAny(candidates, jwt)));
           } catch (ApiException error) {
-            result.completeExceptionally(error);
+            result.completeExceptionally(convertIfCutOff(error));
           } catch (ParseException | RuntimeException error) {
             result.completeExceptionally(
                 new ApiException(ErrorCode.UNAUTHENTICATED, "token has malformed claims", error));

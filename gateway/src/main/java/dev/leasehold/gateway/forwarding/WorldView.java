@@ -122,7 +122,11 @@ public final class WorldView {
   /** Returns whether {@code objectId} may still run an earlier release, with other access rules. */
   boolean mayAwaitMigration(String objectId) {
     TypeManifest type = findType(objectId);
-    return type != null && (type.stateVersion() > 1 || reversedTypes.contains(type.name()));
+    // A canary's higher stateVersion may hide a reversal of its base release.
+    return type != null
+        && (type.stateVersion() > 1
+            || types.getOrDefault(type.name(), type).stateVersion() > 1
+            || reversedTypes.contains(type.name()));
   }
 
   ObjectReply.@Nullable Failure findSubscriptionRefusal(

@@ -14,15 +14,26 @@ public final class ProbeRoutes {
 
   private ProbeRoutes() {}
 
-  /** Adds the routes. {@code readiness} is called from arbitrary threads. */
+  /** Adds the routes. The suppliers are called from arbitrary threads. */
   public static void register(
-      Routes routes, BooleanSupplier readiness, PrometheusMeterRegistry registry) {
+      Routes routes,
+      BooleanSupplier readiness,
+      BooleanSupplier reachesEveryShard,
+      BooleanSupplier reachesControlGroup,
+      PrometheusMeterRegistry registry) {
     routes.addPublic("/healthz", _ -> RouteResponse.text(200, "ok\n"));
     routes.addPublic(
         "/readyz",
-        _ -> {
+        request -> {
           if (!readiness.getAsBoolean()) {
             throw new ApiException(ErrorCode.UNAVAILABLE, "this node is not ready");
+          }
+          if ("all".equals(request.getQueryParameter("shards"))) {
+            if (!reachesEveryShard.getAsBoolean()) {
+              return RouteResponse.text(206, "ready, but not for every shard\n");
+            } else if (!reachesControlGroup.getAsBoolean()) {
+              return RouteResponse.text(203, "ready, but without the control group\n");
+            }
           }
           return RouteResponse.text(200, "ready\n");
         });

@@ -147,12 +147,10 @@ public final class WebSocketConnection extends SimpleChannelInboundHandler<WebSo
   }
 
   /**
-   * Stops reading until {@code future} completes, and then runs {@code action} on the loop unless
-   * the connection has closed.
+   * Once {@code future} completes, ends a {@link #pauseReading} and runs {@code action} on the
+   * loop, unless the connection has closed.
    */
-  public void pauseUntil(CompletableFuture<?> future, Runnable action) {
-    isPaused = true;
-    updateAutoRead();
+  public void resumeAfter(CompletableFuture<?> future, Runnable action) {
     future.whenCompleteAsync(
         (_, _) -> {
           isPaused = false;
@@ -162,6 +160,11 @@ public final class WebSocketConnection extends SimpleChannelInboundHandler<WebSo
           }
         },
         connection.getChannel().eventLoop());
+  }
+
+  public void pauseReading() {
+    isPaused = true;
+    updateAutoRead();
   }
 
   public boolean isCongested() {

@@ -23,7 +23,8 @@ class AuthenticatorTest {
   private final TokenKey adminKey = TokenKey.generate(Role.ADMIN);
   private final TokenKey loginKey = TokenKey.generate(Role.PLAYER);
   private long nowMillis = 1_000_000;
-  private final Authenticator authenticator = new Authenticator(() -> nowMillis);
+  private boolean isCutOff;
+  private final Authenticator authenticator = new Authenticator(() -> nowMillis, () -> isCutOff);
 
   @BeforeEach
   void setKeys() {
@@ -72,6 +73,22 @@ class AuthenticatorTest {
     assertRejected(token);
     setKeys();
     nowMillis += 60_000;
+    assertRejected(token);
+  }
+
+  @Test
+  void cutOffWorkerAnswersUnknownKeyWithGatewayUnavailable() {
+    String token = issueToken(TokenKey.generate(Role.ADMIN));
+    isCutOff = true;
+    assertThatThrownBy(() -> authenticator.authenticate(token))
+        .isInstanceOfSatisfying(
+            ApiException.class,
+            error -> {
+              assertThat(error.getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+              assertThat(error.getFailure().reason()).isEqualTo(ApiException.GATEWAY_UNAVAILABLE);
+            });
+    assertThat(authenticator.authenticate(issueToken(adminKey)).role()).isEqualTo(Role.ADMIN);
+    isCutOff = false;
     assertRejected(token);
   }
 

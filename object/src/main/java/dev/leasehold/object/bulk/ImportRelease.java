@@ -2,13 +2,21 @@ package dev.leasehold.object.bulk;
 
 import dev.leasehold.protocol.release.Canary;
 import dev.leasehold.protocol.release.ReleaseManifest;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The types against which all lines of one import are converted. */
+/**
+ * The types against which all lines of one import are converted.
+ *
+ * @param reversedVersions by type, the version above which objects would run reverse migrations
+ */
 public record ImportRelease(
-    ReleaseManifest baseManifest, @Nullable Canary canary, ReleaseManifest canaryManifest) {
+    ReleaseManifest baseManifest,
+    @Nullable Canary canary,
+    ReleaseManifest canaryManifest,
+    Map<String, Integer> reversedVersions) {
   public ImportRelease(ReleaseManifest manifest) {
-    this(manifest, null, manifest);
+    this(manifest, null, manifest, Map.of());
   }
 
   /** A line without {@code stateVersion} has that of the base, which a canary can migrate. */

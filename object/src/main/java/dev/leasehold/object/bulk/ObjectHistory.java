@@ -15,16 +15,18 @@ import java.util.List;
  * @param unchangedVersionCount how many earlier versions had the same state, inventory and balances
  * @param isDormant the object did not tick, although it had not stopped its ticks
  * @param skippedVersions exceptions among the unchanged versions
+ * @param isUnusedFeed see {@link ObjectFlags#UNUSED_FEED}
  */
 public record ObjectHistory(
     long version,
     List<MoveRecord> moves,
     @Added long unchangedVersionCount,
     @Added boolean isDormant,
-    @Added List<SkippedVersions> skippedVersions) {
+    @Added List<SkippedVersions> skippedVersions,
+    @Added boolean isUnusedFeed) {
   public ObjectHistory(
       long version, List<MoveRecord> moves, long unchangedVersionCount, boolean isDormant) {
-    this(version, moves, unchangedVersionCount, isDormant, List.of());
+    this(version, moves, unchangedVersionCount, isDormant, List.of(), false);
   }
 
   public static final ObjectHistory NONE = createInitial(0);
@@ -36,7 +38,8 @@ public record ObjectHistory(
         moves,
         log.getVersion() - log.getContentVersion(),
         (flags & ObjectFlags.TICKING) == 0 && !log.getSchedule().isStopped(),
-        log.listSkippedVersions());
+        log.listSkippedVersions(),
+        (flags & ObjectFlags.UNUSED_FEED) != 0);
   }
 
   /** Returns the history of a new object. See {@link ObjectLog#skipVersionsThrough}. */

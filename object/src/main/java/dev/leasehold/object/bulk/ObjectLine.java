@@ -134,6 +134,7 @@ public record ObjectLine(
     int flags =
         ObjectFlags.EXISTS
             | (hasTicks && !isStopped ? ObjectFlags.TICKING : 0)
+            | (history.isUnusedFeed() ? ObjectFlags.UNUSED_FEED : 0)
             | (log.hasOpenWork() ? ObjectFlags.OPEN_WORK : 0);
     return new ShardRequest.ImportedObject(
         id,

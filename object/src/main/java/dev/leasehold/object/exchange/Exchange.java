@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The initiator's state for the current attempt of one exchange. Only {@link ExchangeState} changes
@@ -58,6 +59,12 @@ final class Exchange {
 
   Phase phase = Phase.RESERVING;
   int pendingReplyCount;
+
+  /**
+   * The participants that have not answered a {@link ExchangeMessage.CheckSettlement}. Each may
+   * acknowledge twice, so a count does not suffice. Empty if no check was sent.
+   */
+  Set<String> checkedParticipants = Set.of();
 
   /** Empty before SETTLING. */
   List<DecidedMove> decidedMoves = List.of();

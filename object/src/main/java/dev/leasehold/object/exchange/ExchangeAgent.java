@@ -165,6 +165,7 @@ public final class ExchangeAgent {
       case ExchangeMessage.CheckAttempt check -> createRecovery(host).answerCheck(sender, check);
       case ExchangeMessage.AttemptEnded end -> createRecovery(host).endAttempt(end);
       case ExchangeMessage.CheckCreation check -> createRecovery(host).answerCheck(check);
+      case ExchangeMessage.CheckSettlement check -> createRecovery(host).answerCheck(check);
       case ExchangeMessage.CancelReservation release ->
           createParticipant(host).endReservations(release.id());
       case ExchangeMessage.Settle settlement -> createParticipant(host).handleSettle(settlement);
@@ -189,7 +190,7 @@ public final class ExchangeAgent {
       case ExchangeMessage.Retried(ExchangeId id) -> createParticipant(host).handleRetried(id);
       case ExchangeMessage.Vote vote -> createInitiator(host).handleVote(sender, vote);
       case ExchangeMessage.Settled acknowledgement ->
-          createInitiator(host).handleSettled(acknowledgement);
+          createInitiator(host).handleSettled(sender, acknowledgement);
       case ExchangeMessage.CreateResult result -> createInitiator(host).handleCreateResult(result);
     }
   }
@@ -211,7 +212,12 @@ public final class ExchangeAgent {
    * Returns whether {@link #runPendingTurn} has an {@code onGiven} or {@code onReceived} to run.
    */
   public boolean hasRunnableHook(ExchangeHost host) {
-    return state != null && state.peekHook() != null && canRunHook(host);
+    return hasPendingHook() && canRunHook(host);
+  }
+
+  /** Returns whether an {@code onGiven} or {@code onReceived} has yet to run. */
+  public boolean hasPendingHook() {
+    return state != null && state.peekHook() != null;
   }
 
   private boolean needsRecovery(ExchangeHost host) {

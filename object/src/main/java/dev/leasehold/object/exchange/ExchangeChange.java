@@ -108,4 +108,12 @@ sealed interface ExchangeChange {
   /** See {@link ExchangeRecovery}. */
   @Tag(19)
   record SkipSequences(long lastSequence) implements ExchangeChange {}
+
+  /** Replaces {@link Exchange#checkedParticipants}. */
+  @Tag(20)
+  record SetCheckedParticipants(long sequence, List<String> participants)
+      implements ExchangeChange {}
+
+  @Tag(21)
+  record RemoveCheckedParticipant(long sequence, String participant) implements ExchangeChange {}
 }

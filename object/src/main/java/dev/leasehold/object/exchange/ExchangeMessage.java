@@ -157,6 +157,13 @@ sealed interface ExchangeMessage {
   @Tag(15)
   record CheckCreation(ExchangeId id) implements ExchangeMessage {}
 
+  /**
+   * Requests another {@link Settled} after a recovery. A participant that has still to settle the
+   * attempt answers when it does.
+   */
+  @Tag(16)
+  record CheckSettlement(ExchangeId id, int attempt) implements ExchangeMessage {}
+
   /** Answers an {@link AddImportedItem} if the holder no longer exists. */
   @Tag(47)
   record ImportedItemRefused() implements ExchangeMessage {}

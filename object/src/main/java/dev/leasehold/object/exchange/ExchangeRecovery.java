@@ -5,6 +5,7 @@ import dev.leasehold.object.inventory.AssetLedger;
 import dev.leasehold.protocol.asset.MoveRecord;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 
 /**
@@ -43,6 +44,8 @@ final class ExchangeRecovery {
       } else if (exchange.phase == Phase.CREATING) {
         participant.sendStep(
             exchange.getCreatedId(), new ExchangeMessage.CheckCreation(exchange.getId()));
+      } else {
+        checkSettlements(exchange);
       }
     }
     state.streamRequests().forEach(this::sendCheck);
@@ -52,6 +55,27 @@ final class ExchangeRecovery {
         .distinct()
         .toList()
         .forEach(participant::handleRetried);
+  }
+
+  /** Asks every participant, because the initiator has only counted the acknowledgements. */
+  private void checkSettlements(Exchange exchange) {
+    List<String> targets =
+        splitSettlement(exchange).keySet().stream().filter(id -> !id.equals(objectId)).toList();
+    state.recordChange(new ExchangeChange.SetCheckedParticipants(exchange.getSequence(), targets));
+    for (String target : targets) {
+      participant.sendStep(
+          target, new ExchangeMessage.CheckSettlement(exchange.getId(), exchange.attempt));
+    }
+  }
+
+  private Map<String, ExchangeMessage.Settle> splitSettlement(Exchange exchange) {
+    var whole =
+        new ExchangeMessage.Settle(
+            exchange.getId(),
+            host.getWallTimeMillis(),
+            exchange.decidedMoves,
+            exchange.legs.transfers());
+    return Plans.splitSettlement(whole, exchange.legs.objectLegs());
   }
 
   /** Handles {@code request}, which a lost turn may have sent before the recovery. */
@@ -97,13 +121,7 @@ final class ExchangeRecovery {
         && exchange.getId().equals(check.id())
         && exchange.attempt == check.attempt()) {
       if (exchange.phase == Phase.SETTLING) {
-        var whole =
-            new ExchangeMessage.Settle(
-                check.id(),
-                host.getWallTimeMillis(),
-                exchange.decidedMoves,
-                exchange.legs.transfers());
-        settlement = Plans.splitSettlement(whole, exchange.legs.objectLegs()).get(sender);
+        settlement = splitSettlement(exchange).get(sender);
       } else if (exchange.phase != Phase.RELEASED) {
         return;
       }
@@ -113,12 +131,7 @@ final class ExchangeRecovery {
   }
 
   void endAttempt(ExchangeMessage.AttemptEnded end) {
-    if (state
-            .streamRequests()
-            .noneMatch(
-                request -> request.id().equals(end.id()) && request.attempt() == end.attempt())
-        || state.getDeferredSettlements().stream()
-            .anyMatch(deferred -> deferred.settlement().id().equals(end.id()))) {
+    if (!hasRequest(end.id(), end.attempt()) || hasDeferredSettlement(end.id())) {
       return;
     }
     if (end.settlement() == null) {
@@ -126,6 +139,25 @@ final class ExchangeRecovery {
     } else {
       participant.handleSettle(end.settlement());
     }
+  }
+
+  /** If a reservation is open and its settlement lost, {@link #endAttempt} applies that. */
+  void answerCheck(ExchangeMessage.CheckSettlement check) {
+    if (!hasRequest(check.id(), check.attempt()) && !hasDeferredSettlement(check.id())) {
+      participant.sendStep(
+          check.id().initiator(), new ExchangeMessage.Settled(check.id().sequence()));
+    }
+  }
+
+  private boolean hasRequest(ExchangeId id, int attempt) {
+    return state
+        .streamRequests()
+        .anyMatch(request -> request.id().equals(id) && request.attempt() == attempt);
+  }
+
+  private boolean hasDeferredSettlement(ExchangeId id) {
+    return state.getDeferredSettlements().stream()
+        .anyMatch(deferred -> deferred.settlement().id().equals(id));
   }
 
   void answerCheck(ExchangeMessage.CheckCreation check) {

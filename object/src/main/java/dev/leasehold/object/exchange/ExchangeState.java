@@ -28,6 +28,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -298,6 +299,11 @@ final class ExchangeState {
           (item, holder) -> changes.add(new AddPin(sequence, item, holder)));
       changes.add(new SetPhase(sequence, exchange.phase, exchange.pendingReplyCount));
       changes.add(new SetDecidedMoves(sequence, exchange.decidedMoves));
+      if (!exchange.checkedParticipants.isEmpty()) {
+        changes.add(
+            new ExchangeChange.SetCheckedParticipants(
+                sequence, List.copyOf(exchange.checkedParticipants)));
+      }
       exchange.deferredMessages.forEach(
           payload -> changes.add(new ExchangeChange.DeferMessage(sequence, payload)));
     }
@@ -366,6 +372,10 @@ final class ExchangeState {
           getExchange(sequence).deferredMessages.add(payload);
       case SetDecidedMoves(long sequence, List<DecidedMove> moves) ->
           getExchange(sequence).decidedMoves = moves;
+      case ExchangeChange.SetCheckedParticipants(long sequence, List<String> participants) ->
+          getExchange(sequence).checkedParticipants = new LinkedHashSet<>(participants);
+      case ExchangeChange.RemoveCheckedParticipant(long sequence, String participant) ->
+          getExchange(sequence).checkedParticipants.remove(participant);
       case EndExchange(long sequence) -> endExchange(sequence);
       case AddReservation(ExchangeMessage.Reserve request, boolean isExclusive) -> {
         exclusiveId = isExclusive ? request.id() : exclusiveId;

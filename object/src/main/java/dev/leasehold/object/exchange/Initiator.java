@@ -219,9 +219,16 @@ final class Initiator {
     Exchange exchange = state.getExchange(attempt.request().id().sequence());
     Map<String, Legs> shares = Plans.splitByParticipant(exchange.legs);
     Legs ownShare = shares.remove(objectId);
+    if (tryAwaitCreation(exchange, shares.keySet())) {
+      return;
+    }
     if (ownShare != null
         && participant.checkRequest(createReserve(exchange, ownShare, List.of()))
             instanceof Impossible(Failure failure)) {
+      if (exchange.request.kind() == Kind.CREATE) {
+        // It has no reservation, but later exchanges may await it.
+        participant.endReservations(exchange.getId());
+      }
       sendDeferredMessages(exchange);
       state.recordChange(new EndExchange(exchange.getSequence()));
       rejectOperation(exchange.request.operation(), failure);
@@ -240,6 +247,27 @@ final class Initiator {
     } else {
       state.recordChange(new SetPhase(exchange.getSequence(), Phase.RESERVING, pendingCount));
     }
+  }
+
+  /**
+   * Returns true if the attempt would overtake an earlier {@code ctx.create} of one of {@code
+   * targets}. It then reserves nothing, and is retried when an attempt of that creation ends.
+   */
+  private boolean tryAwaitCreation(Exchange exchange, Set<String> targets) {
+    for (String target : targets) {
+      Long sequence = state.findUnsentCreationBefore(target, exchange.getSequence());
+      if (sequence != null) {
+        state.recordChange(
+            new ExchangeChange.AddWaiter(
+                new ExchangeMessage.Reserve(
+                    exchange.getId(), exchange.attempt, Plans.NO_LEGS, List.of()),
+                /* isQueued= */ false,
+                state.getExchange(sequence).getId()));
+        state.recordChange(new SetPhase(exchange.getSequence(), Phase.RELEASED, 0));
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
@@ -462,10 +490,17 @@ final class Initiator {
     }
   }
 
-  void handleSettled(ExchangeMessage.Settled acknowledgement) {
+  void handleSettled(String sender, ExchangeMessage.Settled acknowledgement) {
     Exchange exchange = findInPhase(acknowledgement.sequence(), Phase.SETTLING);
-    if (exchange != null) {
+    if (exchange == null) {
+      return;
+    }
+    if (exchange.checkedParticipants.isEmpty()) {
       awaitSettlement(exchange, exchange.pendingReplyCount - 1);
+    } else if (exchange.checkedParticipants.contains(sender)) {
+      state.recordChange(
+          new ExchangeChange.RemoveCheckedParticipant(exchange.getSequence(), sender));
+      awaitSettlement(exchange, exchange.checkedParticipants.size());
     }
   }
 

@@ -235,6 +235,14 @@ public final class Schedule {
   }
 
   /**
+   * Returns the share of the timer {@code name} in {@link #getTimerBytes()}, or 0 if it is not set.
+   */
+  public int getTimerBytes(String name) {
+    ObjectTimer timer = findTimer(name);
+    return timer == null ? 0 : measureTimer(timer);
+  }
+
+  /**
    * Returns the types whose ticks, timers or hooks led to this object's creation, as the executor
    * encodes them.
    */

@@ -36,6 +36,38 @@ final class ObjectLineTest {
   }
 
   @Test
+  void refusesHigherStateVersionOnlyIfReverseMigrationsWouldRun() {
+    var manifest =
+        new ReleaseManifest(
+            List.of(
+                new TypeManifest("orc", List.of(), List.of(), 1, 0, true, Map.of(), List.of())));
+    var batch =
+        new ImportBatch(
+            IntStream.of(1, 2)
+                .mapToObj("{\"id\":\"orc/1\",\"state\":{},\"stateVersion\":%d}"::formatted)
+                .map(
+                    json ->
+                        new ImportBatch.Line(
+                            json.getBytes(UTF_8), List.of(), false, ObjectHistory.NONE))
+                .toList());
+
+    CheckedBatch checked =
+        CheckedBatch.checkLines(
+            batch, new ImportRelease(manifest, null, manifest, Map.of("orc", 1)));
+
+    assertThat(checked.lines()).hasSize(1);
+    assertThat(checked.error()).contains("stateVersion (2)", "reverse migrations");
+    assertThat(CheckedBatch.checkLines(batch, new ImportRelease(manifest)).error()).isNull();
+
+    // A removed type keeps its reversal, which would run once the type is deployed again.
+    var empty = new ReleaseManifest(List.of());
+    checked =
+        CheckedBatch.checkLines(batch, new ImportRelease(empty, null, empty, Map.of("orc", 1)));
+    assertThat(checked.lines()).hasSize(1);
+    assertThat(checked.error()).contains("reverse migrations");
+  }
+
+  @Test
   void acceptsAnyFieldOrderSpacingAndIntegerSpelling() {
     ObjectLine line =
         parseLine(
@@ -109,7 +141,8 @@ final class ObjectLineTest {
         IntStream.range(0, 20_000)
             .mapToObj(index -> new ImportBatch.HeldItem("item/" + index, 1))
             .toList();
-    var history = new ObjectHistory(9, List.of(), 5, false, List.of(new SkippedVersions(6, 7)));
+    var history =
+        new ObjectHistory(9, List.of(), 5, false, List.of(new SkippedVersions(6, 7)), false);
 
     var parts =
         new ImportBatch.Line(text.getBytes(UTF_8), items, false, history)
@@ -125,6 +158,19 @@ final class ObjectLineTest {
     assertThat(ledger.listItems(null, 0, Integer.MAX_VALUE))
         .isEqualTo(items.stream().map(ImportBatch.HeldItem::id).toList());
     assertThat(ObjectHistory.of(log, List.of(), header.flags())).isEqualTo(history);
+  }
+
+  @Test
+  void feedWithoutEntriesStaysUnusedUnlessItsExportWasEdited() {
+    ObjectLine line = parseLine("{\"id\":\"feed/a\",\"state\":{},\"stateVersion\":1}");
+    var manifest = new ReleaseManifest(List.of());
+    int flags = ObjectFlags.EXISTS | ObjectFlags.UNUSED_FEED;
+    byte[] data = line.buildObject(manifest, List.of(), false, ObjectHistory.NONE).data();
+    var unedited = ObjectHistory.of(ObjectLog.load(line.id(), List.of(data)), List.of(), flags);
+
+    assertThat(line.buildObject(manifest, List.of(), false, unedited).flags()).isEqualTo(flags);
+    assertThat(line.buildObject(manifest, List.of(), false, unedited.addChange(0)).flags())
+        .isEqualTo(ObjectFlags.EXISTS);
   }
 
   @Test

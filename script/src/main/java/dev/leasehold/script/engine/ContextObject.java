@@ -155,7 +155,7 @@ final class ContextObject {
     int index = step.continuation.operations.size();
     step.hostAccess.addEffect(
         1, 0, Long.hashCode(delayMillis), host -> host.sleep(step.handler.id, index, delayMillis));
-    step.hostAccess.countTimer(0);
+    step.hostAccess.countSleep();
     Object promise = addOperation(step, null);
     requireNonNull(step.continuation.findOperation(index)).isSleep = true;
     return promise;
@@ -285,7 +285,7 @@ final class ContextObject {
         json.length,
         computeHash(name.hashCode(), method, json),
         host -> host.setTimer(name, delayMillis, method, json));
-    step.hostAccess.countTimer(name.length() + method.length() + json.length);
+    step.hostAccess.recordTimerChange(name, name.length() + method.length() + json.length);
     return Values.UNDEFINED;
   }
 
@@ -293,6 +293,7 @@ final class ContextObject {
     step.requireWritable("ctx.cancelTimer");
     String name = requireTimerName(arguments.get(0));
     step.hostAccess.addEffect(1, 0, name.hashCode(), host -> host.cancelTimer(name));
+    step.hostAccess.recordTimerChange(name, 0);
     return Values.UNDEFINED;
   }
 

@@ -39,8 +39,8 @@ final class HostAccess {
   private @Nullable List<String> queueNames;
   private long effectCount;
   private long effectBytes;
-  private int timerCount;
-  private long timerBytes;
+  private int sleepCount;
+  private @Nullable List<TimerChange> timerChanges;
   private int fingerprint;
   private int logLineCount;
   private boolean hasChecksumMismatch;
@@ -246,10 +246,35 @@ final class HostAccess {
     return discardedEffects != null && discardedEffects.get(index);
   }
 
-  /** Counts a timer whose name, method and arguments have {@code byteCount} bytes. */
-  void countTimer(int byteCount) {
-    timerCount++;
-    timerBytes += byteCount;
+  /** Counts a sleep, or the timeout of a service request. */
+  void countSleep() {
+    sleepCount++;
+  }
+
+  private record TimerChange(int effectIndex, String name, int byteCount) {}
+
+  /**
+   * Records that the latest effect sets a timer whose name, method and arguments have {@code
+   * byteCount} bytes, or cancels it if that is 0.
+   */
+  void recordTimerChange(String name, int byteCount) {
+    if (timerChanges == null) {
+      timerChanges = new ArrayList<>(2);
+    }
+    timerChanges.add(new TimerChange(effects.size() - 1, name, byteCount));
+  }
+
+  private Map<String, Integer> getFinalTimerBytes() {
+    if (timerChanges == null) {
+      return Map.of();
+    }
+    Map<String, Integer> bytesByName = new HashMap<>();
+    for (TimerChange change : timerChanges) {
+      if (!isDiscarded(change.effectIndex())) {
+        bytesByName.put(change.name(), change.byteCount());
+      }
+    }
+    return bytesByName;
   }
 
   void addQueueName(String name) {
@@ -268,8 +293,8 @@ final class HostAccess {
     if (violation != null) {
       return violation;
     }
-    return stateGrowthBytes > 0 || timerCount > 0 || balanceChanges != null
-        ? requireNonNull(host).checkGrowth(stateGrowthBytes, timerCount, timerBytes)
+    return stateGrowthBytes > 0 || sleepCount > 0 || timerChanges != null || balanceChanges != null
+        ? requireNonNull(host).checkGrowth(stateGrowthBytes, sleepCount, getFinalTimerBytes())
         : null;
   }
 

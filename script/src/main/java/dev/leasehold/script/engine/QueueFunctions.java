@@ -53,7 +53,7 @@ final class QueueFunctions {
         json.length,
         ContextObject.computeHash(service.hashCode(), method, json),
         host -> host.callService(step.handler.id, index, call));
-    step.hostAccess.countTimer(0);
+    step.hostAccess.countSleep();
     step.hostAccess.addQueueName(RuntimeTypes.SERVICE.name() + "/" + service);
     return ContextObject.addOperation(step, null);
   }

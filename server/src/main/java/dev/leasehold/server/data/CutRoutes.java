@@ -137,7 +137,8 @@ final class CutRoutes {
             cutId,
             cluster.getShardCount(),
             TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
-            status.settings().eventNumberOffset());
+            status.settings().eventNumberOffset(),
+            status.settings().activeRelease());
       } catch (ApiException error) {
         releaseCut(cutId);
         if (attempt == MAX_ATTEMPT_COUNT || error.getCode() == ErrorCode.REFUSED) {

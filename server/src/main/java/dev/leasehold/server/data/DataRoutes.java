@@ -31,6 +31,10 @@ public final class DataRoutes {
         routes,
         DataRoute.READ_DISABLED_METHODS,
         _ -> new DataRoute.DisabledMethods(cluster.fetchSettings().disabledMethods()));
+    addBinaryRoute(
+        routes,
+        DataRoute.READ_ACTIVE_RELEASE,
+        _ -> new DataRoute.ActiveRelease(cluster.fetchSettings().activeRelease()));
     routes.addAdmin(
         "GET",
         "/v1/admin/history",

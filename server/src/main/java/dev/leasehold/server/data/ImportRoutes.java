@@ -12,6 +12,7 @@ import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.control.ControlChange;
 import dev.leasehold.protocol.object.ObjectRequest;
 import dev.leasehold.protocol.release.Release;
+import dev.leasehold.protocol.release.TypeManifest;
 import dev.leasehold.protocol.shard.GatewayMessage;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.RuntimeRecord;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Converts batches of import lines and passes the objects to their shards. */
 final class ImportRoutes {
@@ -63,6 +65,7 @@ final class ImportRoutes {
           return new ShardResponse.Done();
         });
     DataRoutes.addBinaryRoute(routes, DataRoute.READ_RELEASE, _ -> fetchRelease());
+    DataRoutes.addBinaryRoute(routes, DataRoute.READ_RECORD_LIMITS, _ -> fetchRecordLimits());
     DataRoutes.addBinaryRoute(
         routes, DataRoute.READ_TIME, _ -> new DataRoute.ClusterTime(cluster.getTimeMillis()));
     DataRoutes.addBinaryRoute(
@@ -215,6 +218,14 @@ final class ImportRoutes {
             .toList());
   }
 
+  private DataRoute.RecordLimits fetchRecordLimits() {
+    return new DataRoute.RecordLimits(
+        IntStream.range(0, cluster.getShardCount())
+            .mapToObj(shardId -> shards.sendToShard(shardId, new ShardRequest.GetStatus()))
+            .map(status -> ((ShardResponse.Status) status).maxTurnBytes())
+            .toList());
+  }
+
   private ImportRelease selectRelease(ImportBatch batch) {
     return Objects.requireNonNullElseGet(batch.release(), this::fetchRelease);
   }
@@ -227,9 +238,20 @@ final class ImportRoutes {
           "the cluster has no scripts; run 'leasehold deploy WORLD' before an import");
     }
     Release active = control.fetchRelease(release).join();
+    Release base = control.fetchRelease(active.getBaseNumber()).join();
     return new ImportRelease(
-        control.fetchRelease(active.getBaseNumber()).join().manifest(),
+        base.manifest(),
         active.canary(),
-        active.manifest());
+        active.manifest(),
+        base.reversals().entrySet().stream()
+            .filter(entry -> hasReverseMigration(entry.getKey(), entry.getValue()))
+            .collect(
+                Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().stateVersion())));
+  }
+
+  private boolean hasReverseMigration(String typeName, Release.Reversal reversal) {
+    TypeManifest type =
+        control.fetchRelease(reversal.release()).join().manifest().findType(typeName);
+    return type != null && type.reverseMigrations().contains(reversal.stateVersion() + 1);
   }
 }

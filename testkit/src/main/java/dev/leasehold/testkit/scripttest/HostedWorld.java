@@ -95,6 +95,11 @@ final class HostedWorld implements AutoCloseable {
    * Starts {@code request}. Its result, which Jackson can write, completes while the clock runs.
    */
   CompletableFuture<?> startRequest(TestRequest request) throws IOException {
+    CompletableFuture<?> result = dispatchRequest(request);
+    return request instanceof TestRequest.AdvanceTime ? result : worldClock.trackRequest(result);
+  }
+
+  private CompletableFuture<?> dispatchRequest(TestRequest request) throws IOException {
     return switch (request) {
       case TestRequest.Create _, TestRequest.Close _ -> CompletableFuture.completedFuture(true);
       case TestRequest.Invoke invoke ->
@@ -109,7 +114,10 @@ final class HostedWorld implements AutoCloseable {
       case TestRequest.WaitUntilIdle idle -> worldClock.waitUntilIdle(idle.timeoutMs());
       case TestRequest.Deploy deploy -> {
         addRelease(deploy.directory());
-        yield cluster.deployNextRelease().thenRun(this::updateGateway);
+        yield cluster
+            .deployNextRelease()
+            .thenRun(this::updateGateway)
+            .thenRun(worldClock::delayJumps);
       }
     };
   }

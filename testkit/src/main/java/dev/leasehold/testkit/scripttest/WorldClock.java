@@ -11,6 +11,7 @@ import dev.leasehold.testkit.simulation.SimulatedGateway;
 import dev.leasehold.testkit.simulation.VirtualClock;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -27,6 +28,10 @@ final class WorldClock {
   private final SimulatedCluster cluster;
   private final SimulatedGateway gateway;
   private final VirtualClock clock;
+  private final PriorityQueue<Long> pendingEndsMillis = new PriorityQueue<>();
+  private long startedRequestCount;
+  private long endedRequestCount;
+  private long firstJumpMillis;
 
   WorldClock(SimulatedCluster cluster, SimulatedGateway gateway, VirtualClock clock) {
     this.cluster = cluster;
@@ -34,14 +39,28 @@ final class WorldClock {
     this.gateway = gateway;
   }
 
+  /** Prevents jumps while {@code request} is open, because the shard may not know of it yet. */
+  CompletableFuture<?> trackRequest(CompletableFuture<?> request) {
+    startedRequestCount++;
+    return request.whenComplete((_, _) -> endedRequestCount++);
+  }
+
+  /** Prevents jumps until active objects have bound a new release, which can add ticks. */
+  void delayJumps() {
+    firstJumpMillis = clock.getTimeMillis() + JUMP_MARGIN_MILLIS;
+  }
+
   CompletableFuture<?> advanceTime(long durationMillis, boolean skipsTicks) {
     long endMillis = clock.getTimeMillis() + durationMillis + SETTLE_MILLIS;
-    return skipsTicks
-        ? cluster
-            .setTicksPaused(true)
-            .thenCompose(_ -> advanceTo(endMillis))
-            .thenCompose(_ -> cluster.setTicksPaused(false))
-        : advanceTo(endMillis);
+    pendingEndsMillis.add(endMillis);
+    CompletableFuture<?> result =
+        skipsTicks
+            ? cluster
+                .setTicksPaused(true)
+                .thenCompose(_ -> advanceTo(endMillis))
+                .thenCompose(_ -> cluster.setTicksPaused(false))
+            : advanceTo(endMillis);
+    return result.whenComplete((_, _) -> pendingEndsMillis.remove(endMillis));
   }
 
   CompletableFuture<?> waitUntilIdle(long timeoutMillis) {
@@ -109,11 +128,22 @@ final class WorldClock {
           if (endMillis - clock.getTimeMillis() <= 2 * JUMP_MARGIN_MILLIS) {
             return clock.completeAfter(endMillis - clock.getTimeMillis()).thenApply(_ -> true);
           }
+          long settledRequestCount = endedRequestCount;
+          boolean hasBoundRelease = clock.getTimeMillis() >= firstJumpMillis;
           return findNextWorkMillis()
               .thenCompose(
                   workMillis -> {
-                    long idleMillis = Math.min(workMillis, endMillis) - clock.getTimeMillis();
-                    clock.skipTime(Math.max(0, idleMillis - JUMP_MARGIN_MILLIS));
+                    long firstEndMillis = pendingEndsMillis.element();
+                    long idleMillis = Math.min(workMillis, firstEndMillis) - clock.getTimeMillis();
+                    // A jump would lengthen the last wait of an overlapping call.
+                    boolean isEnding =
+                        firstEndMillis - clock.getTimeMillis() <= 2 * JUMP_MARGIN_MILLIS;
+                    // The result is outdated if any request was open while it was computed.
+                    if (hasBoundRelease
+                        && !isEnding
+                        && startedRequestCount == settledRequestCount) {
+                      clock.skipTime(Math.max(0, idleMillis - JUMP_MARGIN_MILLIS));
+                    }
                     return clock.completeAfter(JUMP_MARGIN_MILLIS).thenApply(_ -> false);
                   });
         });

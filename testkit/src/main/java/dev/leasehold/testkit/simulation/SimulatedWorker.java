@@ -40,7 +40,7 @@ final class SimulatedWorker {
       Consumer<ScriptLogEntry> scriptLog) {
     this.process = process;
     executorThread = new SimulatedThread(process);
-    renewer = new LeaseRenewer(process.name, leaseRouter);
+    renewer = new LeaseRenewer(process.name, leaseRouter, routerFactory.apply(process));
     executor =
         new ObjectExecutor(
             new ExecutorContext(

@@ -36,6 +36,11 @@ public final class SimulatedWorld implements AutoCloseable {
     releases.add(releaseFactory.apply(releases.size() + 1));
   }
 
+  /** Replaces the release of the same number, as a recovery does. No worker may have loaded it. */
+  public void replaceRelease(Release release) {
+    releases.set(release.number() - 1, release);
+  }
+
   ScriptEngine getEngine() {
     return engine;
   }

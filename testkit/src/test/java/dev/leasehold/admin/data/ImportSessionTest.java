@@ -34,6 +34,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -62,7 +65,9 @@ class ImportSessionTest {
           HttpClient.newHttpClient(),
           List.of(URI.create("http://127.0.0.1:" + server.getAddress().getPort())),
           "token");
+  private final AtomicReference<List<String>> disabledMethods = new AtomicReference<>(List.of());
   private final AtomicLong eventNumberOffset = new AtomicLong();
+  private final AtomicLong maxRecordBytes = new AtomicLong(Long.MAX_VALUE);
   private final List<String> existingIds = new CopyOnWriteArrayList<>();
   private final List<ShardRequest.ImportedObject> importedObjects = new CopyOnWriteArrayList<>();
   private final List<ShardRequest.ImportExpiredPeriods> periodRequests =
@@ -78,6 +83,10 @@ class ImportSessionTest {
     addRoute(server, DataRoute.RESERVE_IDS, _ -> NO_EXISTING_IDS);
     addRoute(server, DataRoute.FIND_OBJECTS, _ -> new ShardResponse.ObjectPage(List.of()));
     addRoute(server, DataRoute.READ_RELEASE, _ -> RELEASE);
+    addRoute(
+        server,
+        DataRoute.READ_RECORD_LIMITS,
+        _ -> new DataRoute.RecordLimits(List.of(maxRecordBytes.get())));
     addRoute(server, DataRoute.READ_TIME, _ -> new DataRoute.ClusterTime(NOW_MILLIS));
     addRoute(
         server,
@@ -110,7 +119,35 @@ class ImportSessionTest {
   }
 
   @Test
+  void checkRefusesStateAboveTheRecordLimit() {
+    assertCheckRefusesLine(formatLine("box/b", "{\"text\":\"%s\"}".formatted("x".repeat(5 << 20))));
+  }
+
+  @Test
+  void checkRefusesTimersOfALongLineAboveTheRecordLimit() {
+    String timers =
+        IntStream.range(0, 20)
+            .mapToObj(
+                index ->
+                    "{\"name\":\"t%d\",\"dueTimeMs\":5,\"method\":\"leasehold:m\",\"args\":\"%s\"}"
+                        .formatted(index, "x".repeat(1 << 19)))
+            .collect(Collectors.joining(","));
+    assertCheckRefusesLine("{\"id\":\"box/b\",\"state\":{},\"timers\":[" + timers + "]}\n");
+  }
+
+  private void assertCheckRefusesLine(String line) {
+    maxRecordBytes.set(4 << 20);
+    byte[] lines = (formatLine("box/a", "{}") + line).getBytes(UTF_8);
+    var source = new ImportSource("lines", () -> new ByteArrayInputStream(lines));
+    var importer = new Importer(client, new ImportInput(List.of(source), null, false), _ -> {});
+
+    assertThatThrownBy(importer::checkLines)
+        .hasMessageContainingAll("line 2", "box/b", "heaps allow 4194304");
+  }
+
+  @Test
   void longLineIsSentInOrderedParts() throws Exception {
+    maxRecordBytes.set(4 << 20);
     Importer.Result result =
         importLines(
             formatLine("box/long", LONG_STATE) + formatLine("box/short", "{}"), null, false);
@@ -205,6 +242,15 @@ class ImportSessionTest {
     assertThat(loadObject("box/b").getContentVersion()).isEqualTo(RESTORED_OFFSET + 1);
   }
 
+  @Test
+  void exportKeepsMethodDisabledThatIsEnabledWhileObjectsAreRead() throws Exception {
+    disabledMethods.set(List.of("box.open"));
+
+    RuntimeFile file = exportWorld(0, List.of()).runtimeFile();
+
+    assertThat(file.getSettings().disabledMethods()).containsExactly("box.open");
+  }
+
   /** Exports a world whose only object is {@code box/a}, at version 1. */
   private Export exportWorld(long offset, List<CallIdPeriod> periods) throws Exception {
     ShardRequest.ImportedObject object =
@@ -214,15 +260,21 @@ class ImportSessionTest {
         new ObjectImage(
             new ObjectHeader("box/a", 0, 0, 0, 0, object.flags(), 0, 0, 0, null),
             List.of(object.data()));
-    addRoute(server, DataRoute.TAKE_SETTLED_CUT, _ -> new DataRoute.Cut(1, 1, 0, offset));
+    addRoute(server, DataRoute.TAKE_SETTLED_CUT, _ -> new DataRoute.Cut(1, 1, 0, offset, 1));
     addRoute(server, DataRoute.RELEASE_CUT, _ -> DONE);
     addRoute(
-        server, DataRoute.READ_DISABLED_METHODS, _ -> new DataRoute.DisabledMethods(List.of()));
+        server,
+        DataRoute.READ_DISABLED_METHODS,
+        _ -> new DataRoute.DisabledMethods(disabledMethods.get()));
     addRoute(
         server,
         DataRoute.READ_OBJECTS,
-        page ->
-            new ShardResponse.ImagePage(page.after().length == 0 ? List.of(image) : List.of(), 0));
+        page -> {
+          // An operator enables every method while the objects are read.
+          disabledMethods.set(List.of());
+          return new ShardResponse.ImagePage(
+              page.after().length == 0 ? List.of(image) : List.of(), 0);
+        });
     addRoute(
         server,
         DataRoute.READ_RUNTIME_RECORDS,

@@ -151,7 +151,7 @@ class OpenWorkExportTest {
     HttpServer server =
         HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
     server.setExecutor(requests::add);
-    addRoute(server, DataRoute.TAKE_CUT, _ -> new DataRoute.Cut(cutId, SHARD_COUNT, 0, 0));
+    addRoute(server, DataRoute.TAKE_CUT, _ -> new DataRoute.Cut(cutId, SHARD_COUNT, 0, 0, 1));
     addRoute(server, DataRoute.RELEASE_CUT, _ -> new ShardResponse.Done());
     addRoute(
         server, DataRoute.READ_DISABLED_METHODS, _ -> new DataRoute.DisabledMethods(List.of()));

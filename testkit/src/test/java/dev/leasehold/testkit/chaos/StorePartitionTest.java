@@ -76,7 +76,8 @@ class StorePartitionTest {
             new ClusterRouter(
                 loop,
                 workerNetwork.selectService(NettyNetwork.LEASE_SERVICE_ID),
-                List.copyOf(addresses.values())))
+                List.copyOf(addresses.values())),
+            new ClusterRouter(loop, workerNetwork, List.of()))
         .start();
     healAndWaitForBalance();
   }

@@ -296,6 +296,23 @@ class ControlGroupTest {
   }
 
   @Test
+  void workerReportsWhetherItReachesTheLeader() {
+    awaitResult(client.fetchConfiguration());
+    ControlClient worker = startWorker("worker");
+    scheduler.runFor(3 * Scheduler.SECOND);
+    assertThat(worker.reachesLeader()).isTrue();
+    String leader = groups.get(Frame.CONTROL_GROUP_ID).findLeaderName();
+    var partition = List.of(new SimulatedNetwork.Direction("worker", leader));
+
+    network.block(partition);
+    scheduler.runFor(4 * Scheduler.SECOND);
+    assertThat(worker.reachesLeader()).isFalse();
+
+    network.unblock(partition);
+    assertThat(scheduler.runUntil(worker::reachesLeader, 10 * Scheduler.SECOND)).isTrue();
+  }
+
+  @Test
   void lowersStateVersionOnlyWithReversalDerivedFromActiveRelease() {
     for (int number = 1; number <= 2; number++) {
       awaitResult(client.applyChange(createAddition("orc", 2)));
@@ -318,6 +335,24 @@ class ControlGroupTest {
     Release previous = awaitResult(client.fetchRelease(2));
     assertThat(awaitResult(client.fetchRelease(3)))
         .isEqualTo(rollback.withNumber(3).withPredecessor(previous, previous));
+  }
+
+  @Test
+  void copyOfLostReleaseReversesOnlyObjectsOfSurvivingReleases() {
+    awaitResult(client.applyChange(createAddition("orc", 2)));
+    awaitResult(client.applyChange(new ControlChange.ActivateRelease(1)));
+    Release scripts = ((ControlChange.AddRelease) createAddition("orc", 1)).release();
+    var reversals = Map.of("orc", new Release.Reversal(1, 1));
+    Release rollback = new Release(0, scripts.sources(), scripts.manifest(), null, reversals);
+    awaitResult(client.applyChange(new ControlChange.AddRelease(rollback, 0, "")));
+    awaitResult(client.applyChange(new ControlChange.ActivateRelease(2, 1)));
+    sendShardRequest(0, new ShardRequest.SetSettings(new WorldSettings(50, 4, false, List.of())));
+    groups.get(Frame.CONTROL_GROUP_ID).deposeLeader(100 * Scheduler.MILLISECOND);
+    scheduler.runFor(5 * Scheduler.SECOND);
+
+    assertThat(awaitResult(client.fetchRelease(4)).reversals())
+        .isEqualTo(Map.of("orc", new Release.Reversal(1, 1, 2)));
+    assertThat(awaitResult(client.fetchRelease(4)).copiedRelease()).isEqualTo(2);
   }
 
   @Test

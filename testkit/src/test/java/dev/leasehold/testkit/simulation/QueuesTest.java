@@ -234,6 +234,28 @@ class QueuesTest extends ScriptedClusterTestBase {
     assertThat(callMethod("box/1", "post", "{'first':0}")).isEqualTo("null");
   }
 
+  @Test
+  void feedWithoutEntriesDoesNotCountTowardTheQueueLimitAfterARestore() {
+    cluster = cluster.restoreBackup(new SimulatedBackup(cluster).takeBackup());
+    callMethod("box/1", "spread", "{'first':0,'count':990}");
+    for (int index = 0; index < 20; index++) {
+      callMethod(FEED + index, "claim", "{'group':'early'}");
+    }
+    cluster.runFor(Duration.ofSeconds(3));
+
+    assertThat(callMethod("box/1", "post", "{'first':0}")).isEqualTo("null");
+  }
+
+  @Test
+  void importKeepsFeedWithoutEntriesThatHasReportedARestore() {
+    cluster = cluster.restoreBackup(new SimulatedBackup(cluster).takeBackup());
+    assertThat(consumeFeed("{'group':'all'}")).containsExactly("restore 0");
+
+    assertThat(findImportConflicts()).containsExactly(FEED);
+    assertThat(sendImportRequest(new ShardRequest.ReserveIds(List.of(FEED), true)))
+        .containsExactly(FEED);
+  }
+
   private void setImportPhase(ImportPhase phase) {
     cluster.sendToAllShards(new ShardRequest.SetImportPhase(1, phase), ShardResponse.Done.class);
   }

@@ -24,7 +24,7 @@ class RecoveredExchangeTest extends ScriptedClusterTestBase {
         import { defineObject } from "leasehold";
         const pay = (ctx, from, to) => ({ transfers: [{ currency: "gold", amount: 1, from, to }] });
         export default defineObject({
-          init: () => ({ isRunning: false, errors: [] }),
+          init: () => ({ isRunning: false, errors: [], openCount: 0 }),
           canReceive: (ctx) => Number(ctx.id.slice(4)) % 2 === 0 || ctx.balances.get("gold") < 1e6,
           methods: {
             fund(ctx) { ctx.balances.mint("gold", 3); },
@@ -34,12 +34,14 @@ class RecoveredExchangeTest extends ScriptedClusterTestBase {
               const pick = () => "box/" + Math.floor(Math.random() * 12);
               const [from, to] = [pick(), pick()];
               const item = "box/item-" + Math.floor(Math.random() * 1e12) * 2;
+              ctx.state.openCount++;
               try {
                 if (Math.random() < 0.2) await ctx.create(item, null, { holder: to });
                 else if (from !== to) await ctx.exchange(() => pay(ctx, from, to));
               } catch (error) {
                 if (error.reason !== "insufficient_funds") ctx.state.errors.push(error.message);
               }
+              ctx.state.openCount--;
               if (ctx.state.isRunning) ctx.setTimer("repeat", 10, "repeat");
             },
             async give(ctx, to) {
@@ -50,6 +52,7 @@ class RecoveredExchangeTest extends ScriptedClusterTestBase {
           queries: {
             getReserved: (ctx) => ctx.balances.getReserved("gold"),
             getBalance: (ctx) => ctx.balances.get("gold"),
+            getOpenCount: (ctx) => ctx.state.openCount,
             listErrors: (ctx) => ctx.state.errors,
           },
         });
@@ -77,6 +80,7 @@ class RecoveredExchangeTest extends ScriptedClusterTestBase {
 
       for (String box : BOXES) {
         assertThat(callMethod(box, "getReserved", "{}")).as(box).isEqualTo("0");
+        assertThat(callMethod(box, "getOpenCount", "{}")).as("handlers of " + box).isEqualTo("0");
         String giver = box.equals("box/0") ? "box/1" : "box/0";
         var reply = submitCall(giver, "give", "'" + box + "'");
         cluster.runFor(Duration.ofMillis(300));
@@ -97,6 +101,7 @@ class RecoveredExchangeTest extends ScriptedClusterTestBase {
     cluster.waitUntilIdle();
 
     assertThat(BOXES).map(box -> callMethod(box, "listErrors", "{}")).containsOnly("[]");
+    assertThat(BOXES).map(box -> callMethod(box, "getOpenCount", "{}")).containsOnly("0");
     assertThat(
             BOXES.stream()
                 .mapToInt(box -> Integer.parseInt(callMethod(box, "getBalance", "{}")))

@@ -8,10 +8,10 @@ import dev.leasehold.store.group.GroupHost;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the renewal connection shows, and what it costs. */
 class RenewalTest extends ScriptedClusterTestBase {
@@ -106,19 +106,79 @@ class RenewalTest extends ScriptedClusterTestBase {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/leases-under-bursts.md", withExceptions = AssertionError.class)
   void workerKeepsLeaseAfterThreeLossesOfARenewal() {
     assertLeaseOutlastsStalledRenewals(200 + 400 + 800);
+  }
+
+  @Test
+  void leaseStaysValidWhileItsRenewalConnectionIsStalled() {
+    startOtherWorkers();
+    stallRenewals(8_000);
+    for (int step = 0; step < 100; step++) {
+      cluster.runFor(Duration.ofMillis(50));
+      assertThat(cluster.workers.get(WORKER).executor.hasValidLease(0)).isTrue();
+    }
+    assertThat(inspectObject()).contains("'epoch':1,");
+  }
+
+  /** In the one-way partition, the leader receives renewals whose replies are lost. */
+  @ParameterizedTest
+  @CsvSource({
+    "kill, 0, 600",
+    "kill, 3000, 1200",
+    "pause, 0, 1200",
+    "pause, 3000, 1200",
+    "one-way, 0, 1400",
+    "one-way, 3000, 1400"
+  })
+  void failoverIsNotDelayedByFallbackRenewals(String fault, long stallMillis, long maxMillis) {
+    startOtherWorkers();
+    stallRenewals(stallMillis);
+    cluster.runFor(Duration.ofMillis(900));
+    switch (fault) {
+      case "kill" -> cluster.killNode(WORKER);
+      case "pause" -> cluster.pauseNode(WORKER);
+      default ->
+          cluster.network.block(
+              cluster.storeNames.stream()
+                  .map(store -> new SimulatedNetwork.Direction(store, WORKER))
+                  .toList());
+    }
+    long startMicros = cluster.getTimeMicros();
+    cluster.runUntil(
+        "a successor has the object",
+        () ->
+            Stream.of("worker-1", "worker-2")
+                .anyMatch(
+                    name ->
+                        cluster.workers.get(name).executor.getStatus().activeObjectCount() == 1));
+    assertThat((cluster.getTimeMicros() - startMicros) / 1000).isLessThanOrEqualTo(maxMillis);
+  }
+
+  @Test
+  void lateRenewalDoesNotCancelAnnouncedPause() {
+    startOtherWorkers();
+    stallRenewals(1_000);
+    cluster.runFor(Duration.ofMillis(550));
+    cluster.waitFor(cluster.workers.get(WORKER).renewer.announcePause(4 * Scheduler.SECOND));
+    cluster.pauseNode(WORKER);
+    cluster.runFor(Duration.ofSeconds(3));
+    cluster.resumeNode(WORKER);
+    assertThat(inspectObject()).contains("'epoch':1,");
   }
 
   /** TCP doubles its timeout of 200 ms after each loss. The data connection stays healthy. */
   private void assertLeaseOutlastsStalledRenewals(long stallMillis) {
     startOtherWorkers();
+    stallRenewals(stallMillis);
+    cluster.runFor(Duration.ofSeconds(3));
+    assertThat(inspectObject()).contains("'epoch':1,");
+  }
+
+  private void stallRenewals(long stallMillis) {
     for (String store : cluster.storeNames) {
       cluster.network.stallConnections(WORKER, store, stallMillis * Scheduler.MILLISECOND);
     }
-    cluster.runFor(Duration.ofSeconds(3));
-    assertThat(inspectObject()).contains("'epoch':1,");
   }
 
   /** Leaves box/1 on {@link #WORKER}, with a handler that keeps it active. */

@@ -21,7 +21,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Access rules, sessions and subscriptions across deployments, canaries and waiting migrations. */
 class SessionReleaseTest extends SessionTestBase {
@@ -78,6 +77,19 @@ class SessionReleaseTest extends SessionTestBase {
     assertThat(subscribe(Role.PLAYER, "box/eve", 0)).containsExactly("FORBIDDEN");
     cluster.runFor(REST_DURATION);
     assertThat(subscribe(Role.PLAYER, "box/eve", 0)).containsExactly("start");
+  }
+
+  @Test
+  void keepsWaitingReverseMigrationOutsideCanaryThatRaisesVersionAgain() {
+    deployRelease(MIGRATION + ONLY_ANN);
+    callMethod("box/guild", "startRest", "{}");
+    deployRelease(OPEN, null, Map.of("box", new Release.Reversal(2, 1)));
+    Canary canary = new Canary(3, 1, List.of());
+    assertThat(canary.includesObject("box/guild")).isFalse();
+    deployRelease(MIGRATION + OPEN, canary, Map.of());
+    assertThat(subscribe(Role.PLAYER, "box/eve", 0)).containsExactly("FORBIDDEN");
+    cluster.runFor(REST_DURATION);
+    assertThat(callMethod("box/guild", "append", "{}")).isEqualTo("'a'");
   }
 
   @Test
@@ -233,9 +245,6 @@ class SessionReleaseTest extends SessionTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/session-hooks-delay-migration.md",
-      withExceptions = AssertionError.class)
   void migratesAlthoughRunsOfOnConnectOverlap() {
     assertMigratesDuringOverlappingRuns("onConnect");
   }
@@ -255,10 +264,44 @@ class SessionReleaseTest extends SessionTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/reconnect-behind-backlog.md",
-      withExceptions = AssertionError.class)
+  void admitsNewSessionsAlthoughLongRunsOfOnConnectDelayMigration() {
+    deployRelease("onConnect: (ctx) => void ctx.sleep(30_000),");
+    attach("worker-0", "box/ann", "first").close();
+    deployRelease(MIGRATION + ON_CONNECT);
+    for (int index = 0; index < 8; index++) {
+      // It fails if the gateway's requests would, after 10 s.
+      attach("worker-0", "box/ann", "key" + index).close();
+      cluster.runFor(Duration.ofSeconds(6));
+    }
+  }
+
+  @Test
   void runsNoHookForReconnectBehindBacklog() {
+    beginBacklog(2);
+    getRegistry("worker-0").attachConnection("box/ann", "key", _ -> {});
+    cluster.runFor(Duration.ofSeconds(8));
+    assertThat(getLog("box/ann")).isEqualTo("'+'");
+  }
+
+  @Test
+  void runsBothHooksForLateReconnectBehindBacklog() {
+    beginBacklog(2);
+    cluster.runFor(Duration.ofMillis(2500));
+    getRegistry("worker-0").attachConnection("box/ann", "key", _ -> {});
+    cluster.runFor(Duration.ofSeconds(8));
+    assertThat(getLog("box/ann")).isEqualTo("'+-+'");
+  }
+
+  @Test
+  void endsSessionOnceBehindBacklogOfSeveralGracePeriods() {
+    beginBacklog(6);
+    cluster.runFor(Duration.ofSeconds(60));
+    assertThat(getLog("box/ann")).isEqualTo("'+-'");
+    assertThat(listDeadLetters()).isEmpty();
+  }
+
+  /** Returns 8.5 s after a disconnection, while 2,000 turns of {@code turnMillis} are queued. */
+  private void beginBacklog(int turnMillis) {
     deployScript(
         """
         import { defineObject } from "leasehold";
@@ -277,12 +320,9 @@ class SessionReleaseTest extends SessionTestBase {
             .formatted(HOOKS));
     attach("worker-0", "box/ann", "key").close();
     cluster.runFor(Duration.ofSeconds(8));
-    getExecutorThread().setTurnCostNanos(2 * Scheduler.MILLISECOND);
+    getExecutorThread().setTurnCostNanos(turnMillis * Scheduler.MILLISECOND);
     submitCall("box/source", "flood", "{}");
     cluster.runFor(Duration.ofMillis(500));
-    getRegistry("worker-0").attachConnection("box/ann", "key", _ -> {});
-    cluster.runFor(Duration.ofSeconds(8));
-    assertThat(getLog("box/ann")).isEqualTo("'+'");
   }
 
   @Test

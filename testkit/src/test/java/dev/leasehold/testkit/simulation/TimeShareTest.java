@@ -40,6 +40,7 @@ class TimeShareTest extends ScriptedClusterTestBase {
           ping() {},
           delegate: (ctx) => ctx.call(`${ctx.id}-peer`, "writeNestedLog"),
           delegateTo: (ctx, target) => ctx.call(target, "writeNestedLog"),
+          runJob(ctx) { console.log("slow"); ctx.send(ctx.id, "runJob"); },
           writeNestedLog() { console.log("slow"); },
           flood(ctx) {
             for (let index = 0; index < 6_000; index++) ctx.send(`leaf/${index % 30}`, "touch");
@@ -215,33 +216,79 @@ class TimeShareTest extends ScriptedClusterTestBase {
   }
 
   @Test
+  void overloadByChainsOfAnotherExecutorFailsNoOtherMethod() {
+    // The nested calls need twice the capacity, and the direct ones 8% of it.
+    assertThat(runRemoteChains(Duration.ofMillis(20), 1_000))
+        .map(this::awaitOutcome)
+        .containsOnly("null");
+  }
+
+  @Test
   @ExpectedToFail(
       value = "journal/overload-by-remote-chains.md",
       withExceptions = AssertionError.class)
-  void overloadByChainsOfAnotherExecutorFailsNoOtherMethod() {
-    IntStream.range(0, OVERLOADED_LEAF_COUNT)
-        .forEach(index -> callMethod("leaf/" + index, "touch", "{}"));
+  void eightfoldOverloadByChainsOfAnotherExecutorFailsNoOtherMethod() {
+    assertThat(runRemoteChains(Duration.ofMillis(5), 3_000))
+        .map(this::awaitOutcome)
+        .containsOnly("null");
+  }
+
+  @Test
+  void overloadByOneCommandDoesNotStopSameMethodOfOtherObjects() {
+    setTurnCosts(Scheduler.MILLISECOND / 100, 50 * Scheduler.MILLISECOND);
+    callMethod("leaf/bob", "touch", "{}");
+    String jobIds =
+        IntStream.range(0, 40).mapToObj(index -> "'leaf/job-" + index + "'").toList().toString();
+    submitCall("leaf/ann", "sendAll", "{'targets':" + jobIds + ",'method':'runJob','count':1}");
+    List<CompletableFuture<ObjectReply>> otherReplies = new ArrayList<>();
+    List<CompletableFuture<ObjectReply>> ownReplies = new ArrayList<>();
+    for (int index = 0; index < 18; index++) {
+      otherReplies.add(
+          submitCall("leaf/bob", "sendAll", "{'targets':'leaf/job-0','method':'touch','count':1}"));
+      ownReplies.add(submitCall("leaf/ann", "sendAll", "{'count':0}"));
+      cluster.runFor(Duration.ofSeconds(2));
+    }
+
+    assertThat(otherReplies).map(this::awaitOutcome).containsOnly("null");
+    // Rejecting the command that began the jobs does not end them, so it must cease.
+    assertThat(ownReplies)
+        .map(this::awaitOutcome)
+        .contains("leaf/ann: too many calls are waiting")
+        .endsWith("null", "null");
+  }
+
+  /**
+   * Overloads worker-0 from worker-1. Returns the replies of a direct and a remote light method.
+   */
+  private List<CompletableFuture<ObjectReply>> runRemoteChains(Duration interval, int callCount) {
     cluster.startNode("worker-1");
     cluster.runFor(Duration.ofSeconds(1));
+    List<String> targetIds =
+        IntStream.range(0, 100)
+            .mapToObj(index -> "leaf/" + index)
+            .filter(objectId -> !createsOnSecondWorker(objectId))
+            .limit(OVERLOADED_LEAF_COUNT)
+            .toList();
     List<String> rootIds =
         IntStream.range(0, 40)
             .mapToObj(index -> "leaf/root-" + index)
             .filter(this::createsOnSecondWorker)
             .toList();
     setTurnCosts(Scheduler.MILLISECOND / 100, 40 * Scheduler.MILLISECOND);
-    List<CompletableFuture<ObjectReply>> directReplies = new ArrayList<>();
-
-    // The nested calls need twice the capacity, and the direct ones 8% of it.
-    for (int index = 0; index < 1_000; index++) {
-      String objectId = "leaf/" + index % OVERLOADED_LEAF_COUNT;
-      submitCall(rootIds.get(index % rootIds.size()), "delegateTo", "'" + objectId + "'");
-      if (index % 25 == 0) {
-        directReplies.add(submitCall(objectId, "writeLog", "{}"));
+    List<CompletableFuture<ObjectReply>> replies = new ArrayList<>();
+    for (int index = 0; index < callCount; index++) {
+      String objectId = targetIds.get(index % OVERLOADED_LEAF_COUNT);
+      String rootId = rootIds.get(index % rootIds.size());
+      submitCall(rootId, "delegateTo", "'" + objectId + "'");
+      if (index * interval.toMillis() % 500 == 0) {
+        replies.add(submitCall(objectId, "writeLog", "{}"));
+        replies.add(
+            submitCall(
+                rootId, "sendAll", "{'targets':'" + objectId + "','method':'ping','count':1}"));
       }
-      cluster.runFor(Duration.ofMillis(20));
+      cluster.runFor(interval);
     }
-
-    assertThat(directReplies).map(this::awaitOutcome).containsOnly("null");
+    return replies;
   }
 
   private boolean createsOnSecondWorker(String objectId) {
@@ -252,15 +299,17 @@ class TimeShareTest extends ScriptedClusterTestBase {
 
   /** A turn that writes to the script log takes {@code slowTurnNanos} longer. */
   private void setTurnCosts(long turnNanos, long slowTurnNanos) {
-    SimulatedThread thread = getExecutorThread();
-    thread.setTurnCostNanos(turnNanos);
-    thread.setClockListener(
-        () -> {
-          if (!cluster.getScriptLog().isEmpty()) {
-            cluster.getScriptLog().clear();
-            thread.stallTask(slowTurnNanos);
-          }
-        });
+    for (SimulatedWorker worker : cluster.workers.values()) {
+      SimulatedThread thread = worker.executorThread;
+      thread.setTurnCostNanos(turnNanos);
+      thread.setClockListener(
+          () -> {
+            if (!cluster.getScriptLog().isEmpty()) {
+              cluster.getScriptLog().clear();
+              thread.stallTask(slowTurnNanos);
+            }
+          });
+    }
   }
 
   /** Sends calls of {@code touch} at a multiple of the capacity, and counts their rejections. */

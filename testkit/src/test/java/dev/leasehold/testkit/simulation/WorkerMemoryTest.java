@@ -117,6 +117,43 @@ class WorkerMemoryTest extends ScriptedClusterTestBase {
     assertThat(cluster.listObjects(ShardRequest.ObjectFilter.QUARANTINED)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void callToObjectThatFitsNoWorkerFailsWithTheCause(boolean hasRoomForLog) {
+    assertThat(growBox(0, 4)).isEqualTo("4");
+    SimulatedWorker worker = startWorker("worker-1");
+    worker.heapProbe = (recentBytes, addedBytes) -> !hasRoomForLog || recentBytes > addedBytes;
+    cluster.killNode("worker-0");
+
+    List<String> outcomes = new ArrayList<>();
+    for (int attempt = 0; attempt < 4; attempt++) {
+      outcomes.add(growBox(0, 1));
+    }
+    assertThat(outcomes.subList(1, 4))
+        .allMatch(outcome -> outcome.contains("no room to load box/0"));
+
+    worker.heapProbe = (_, _) -> false;
+    cluster.runFor(Duration.ofSeconds(3));
+    assertThat(growBox(0, 0)).as("the pages after the failed calls").isEqualTo("4");
+  }
+
+  @Test
+  void successfulLoadRestartsTheWaitForAWorkerWithRoom() {
+    assertThat(growBox(0, 4)).isEqualTo("4");
+    SimulatedWorker worker = startWorker("worker-1");
+    cluster.killNode("worker-0");
+
+    for (int round = 0; round < 2; round++) {
+      worker.heapProbe = (recentBytes, addedBytes) -> recentBytes > addedBytes;
+      var reply = submitCall("box/0", "grow", "{'pageCount':0}");
+      cluster.runFor(Duration.ofSeconds(2));
+      assertThat(reply).isNotDone();
+      worker.heapProbe = (_, _) -> false;
+      assertThat(awaitOutcome(reply)).isEqualTo("4");
+      cluster.runFor(Duration.ofMillis(ExecutorLimits.DEFAULT.idleTimeoutMillis() + 6000));
+    }
+  }
+
   private SimulatedWorker startWorker(String name) {
     cluster.startNode(name);
     cluster.runFor(Duration.ofSeconds(1));

@@ -61,6 +61,7 @@ class DevClusterTest {
       dev.waitForOutput("Release 6 is active");
       assertThat(callAdd()).isEqualTo(121);
       verifyRefusalToRemoveMethodOfTimer(dev);
+      verifyChecksOfRestoredTypeAndChangedMigration();
     }
   }
 
@@ -80,6 +81,39 @@ class DevClusterTest {
         .requireSuccess();
     Files.writeString(script, source);
     dev.waitForOutput("Release 9 is active");
+  }
+
+  /** Requires a pending timer of {@code counter/1} that names {@code add}. */
+  private void verifyChecksOfRestoredTypeAndChangedMigration() throws IOException {
+    deployType("box", "", "--force").requireSuccess();
+    Path file = directory.resolve("box.jsonl");
+    Files.writeString(file, "{\"id\":\"box/inactive\",\"state\":{}}");
+    CommandResult.execute("import", file, "--data-dir", getDataDirectory()).requireSuccess();
+    String migration = "stateVersion: 2, migrations: { 2(state) { %s } },";
+    String failingMigration = migration.formatted("state.bag.size = 1;");
+    deployType("box", migration.formatted(""), "--check-all").requireSuccess();
+
+    assertThat(deployType("box", failingMigration, "--dry-run").requireFailure())
+        .contains("box/inactive cannot be migrated");
+    deployType("box", failingMigration, "--force").requireSuccess();
+    deployType("box", failingMigration + "autoCreate: false,", "--dry-run").requireSuccess();
+
+    assertThat(deployType("counter", "", "--dry-run").requireFailure())
+        .contains("pending timer of counter/1");
+    deployType("counter", "methods: { add() {} },", "--dry-run").requireSuccess();
+  }
+
+  private CommandResult deployType(String typeName, String members, String option)
+      throws IOException {
+    Path world = directory.resolve("other world");
+    Files.writeString(
+        Files.createDirectories(world.resolve("scripts")).resolve(typeName + ".js"),
+        """
+        import { defineObject } from "leasehold";
+        export default defineObject({ %s init: () => ({}) });
+        """
+            .formatted(members));
+    return CommandResult.execute("deploy", world, option, "--data-dir", getDataDirectory());
   }
 
   /** Writes the file as some Windows editors do, with a byte order mark and CRLF. */

@@ -139,6 +139,9 @@ final class Activation extends SchedulerEntry {
   /** See {@link ObjectFlags#UNUSED_FEED}. */
   private boolean isUnusedFeed;
 
+  /** See {@link ObjectFlags#VERSION_EDITED}. */
+  private boolean isVersionEdited;
+
   /** 0 while the heap is below the limits of {@link MemoryBudget}. */
   private long maxHeapBytes;
 
@@ -149,6 +152,7 @@ final class Activation extends SchedulerEntry {
     epoch = header.epoch();
     isReservedHolder = (header.flags() & ObjectFlags.HOLDER_RESERVED) != 0;
     isUnusedFeed = (header.flags() & ObjectFlags.UNUSED_FEED) != 0;
+    isVersionEdited = (header.flags() & ObjectFlags.VERSION_EDITED) != 0;
     quarantine = header.quarantine();
     recordVersion = header.version();
     tickNumber = header.tickNumber();
@@ -294,6 +298,11 @@ final class Activation extends SchedulerEntry {
     return existence == Existence.EXISTING;
   }
 
+  /** Returns whether a new handler can read the state. A destroyed item still runs its hooks. */
+  boolean hasUsableState() {
+    return exists() || (isDestroyed() && getLog().getExchanges().hasPendingHook());
+  }
+
   boolean isDestroyed() {
     return existence == Existence.DESTROYED;
   }
@@ -308,8 +317,7 @@ final class Activation extends SchedulerEntry {
 
   /** Call before each handler of a queue. */
   void recordQueueCall(String method) {
-    isUnusedFeed &=
-        !method.equals(RuntimeTypes.APPEND) && registration.getSettings().getRestoreId() == 0;
+    isUnusedFeed &= !method.equals(RuntimeTypes.APPEND);
   }
 
   void markDestroyed() {
@@ -351,6 +359,7 @@ final class Activation extends SchedulerEntry {
         | (isDestroyed() ? ObjectFlags.DESTROYED : 0)
         | (isTicking ? ObjectFlags.TICKING : 0)
         | (isUnusedFeed && exists() ? ObjectFlags.UNUSED_FEED : 0)
+        | (isVersionEdited && exists() ? ObjectFlags.VERSION_EDITED : 0)
         | (getSchedule().hasTimersAround(TurnRecord.NEVER_MILLIS) ? ObjectFlags.CONNECTED : 0)
         | (getLog().hasOpenWork() ? ObjectFlags.OPEN_WORK : 0)
         // The next binding repeats the migration, and restates a failure.
@@ -430,15 +439,32 @@ final class Activation extends SchedulerEntry {
     migrationWait = null;
   }
 
-  /** Makes the bound release the object's own, once the state has its {@code stateVersion}. */
+  /**
+   * Makes the bound release the object's own, once the state has its {@code stateVersion}. The copy
+   * of a lost release counts as its original, so that its number marks the objects of the lost one.
+   */
   void adoptRelease() {
+    adoptRelease(requireNonNull(type).scripts.getRelease().getOriginalNumber());
+    isVersionEdited = false;
+  }
+
+  void markVersionEdited() {
+    isVersionEdited = true;
+  }
+
+  void adoptRelease(int number) {
     checkState(binding == Binding.READY, "adopt a release");
     TypeBinding boundType = requireNonNull(type);
-    releaseNumber = boundType.releaseNumber;
+    raiseRelease(number);
     // An object whose type has lost its tick function stays active, so a rollback resumes it.
     if (exists() && boundType.hasTick() && !getSchedule().isStopped()) {
       setTicking(true);
     }
+  }
+
+  /** Never lowers the object's release, because its shard would reject every record. */
+  void raiseRelease(int number) {
+    releaseNumber = Math.max(releaseNumber, number);
   }
 
   /** Keeps the object on {@code oldType} until its suspended handlers have ended. */

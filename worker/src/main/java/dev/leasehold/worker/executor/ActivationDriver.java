@@ -12,6 +12,7 @@ import dev.leasehold.script.ScriptInstance;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -275,9 +276,13 @@ final class ActivationDriver implements Scheduler.Tasks {
     }
     Release active = releases.findActiveRelease();
     int selectedNumber = active == null ? 0 : active.selectRelease(activation.objectId);
-    int reversingNumber = active == null ? 0 : findReversingRelease(active, activation);
-    if (!releases.requireRelease(selectedNumber, activation)
-        || !releases.requireRelease(reversingNumber, activation)) {
+    if (!releases.requireRelease(selectedNumber, activation)) {
+      return false;
+    }
+    // A canary that raises a stateVersion drops a reversal that its base release still needs.
+    Release selected = releases.findRelease(selectedNumber);
+    int reversingNumber = selected == null ? 0 : findReversingRelease(selected, activation);
+    if (!releases.requireRelease(reversingNumber, activation)) {
       return false;
     }
     if (!activation.canMigrate()
@@ -308,6 +313,15 @@ final class ActivationDriver implements Scheduler.Tasks {
                   + (activation.quarantine.isManual() ? "" : "a new release is deployed or ")
                   + "an operator lifts the quarantine: "
                   + activation.quarantine.reason()));
+    } else if (type != null
+        && (mayHaveLostDefinition(active, type, activation)
+            || mayHaveLostDefinition(selected, type, activation))) {
+      activation.blockScripts(
+          Failure.createScriptError(
+              "%s may have state of a lost release that defined stateVersion %d differently; it keeps its state until the latest scripts are deployed"
+                  .formatted(activation.objectId, type.manifest.stateVersion())));
+      // Publishes the status flag.
+      turn.writeRecord(activation, 0);
     } else if (type != null) {
       convertState(activation, type, reversingNumber, isFirstBinding);
     }
@@ -341,17 +355,27 @@ final class ActivationDriver implements Scheduler.Tasks {
     turn.writeRecord(activation, 0);
   }
 
+  private static boolean mayHaveLostDefinition(
+      @Nullable Release release, TypeBinding type, Activation activation) {
+    return release != null
+        && activation.hasUsableState()
+        && release.mayHaveLostDefinition(
+            type.manifest.stateVersion(), activation.getReleaseNumber());
+  }
+
   /** Returns the release whose reverse migrations {@code activation} needs, or 0. */
-  private static int findReversingRelease(Release active, Activation activation) {
-    Release.Reversal reversal = active.reversals().get(ObjectIds.getType(activation.objectId));
-    return reversal != null && activation.getScript().getStateVersion() > reversal.stateVersion()
+  private static int findReversingRelease(Release selected, Activation activation) {
+    Release.Reversal reversal = selected.reversals().get(ObjectIds.getType(activation.objectId));
+    return reversal != null
+            && reversal.appliesTo(
+                activation.getScript().getStateVersion(), activation.getReleaseNumber())
         ? reversal.release()
         : 0;
   }
 
   private void convertState(
       Activation activation, TypeBinding type, int reversingNumber, boolean isFirstBinding) {
-    if (!activation.exists()
+    if (!activation.hasUsableState()
         || activation.getScript().getStateVersion() == type.manifest.stateVersion()) {
       activation.adoptRelease();
     } else if (!activation.canMigrate()) {
@@ -363,17 +387,33 @@ final class ActivationDriver implements Scheduler.Tasks {
         activation.invalidateBinding();
         activation.bindType(
             releases.getActiveNumber(), releases.findType(waitingNumber, activation.objectId));
-        activation.adoptRelease();
+        activation.adoptRelease(waitingNumber);
+      }
+      TypeBinding ownType = releases.findType(activation.getReleaseNumber(), activation.objectId);
+      int stateVersion = activation.getScript().getStateVersion();
+      // The copy that replaces a lost release can have another stateVersion than its objects.
+      if (ownType != null
+          && ownType.manifest.stateVersion() != stateVersion
+          && activation.hasSuspendedHandlers()) {
+        activation.blockScripts(
+            Failure.createScriptError(
+                "%s has stateVersion %d, but its release %d has %d; it keeps its state until its stateVersion is deployed"
+                    .formatted(
+                        activation.objectId,
+                        stateVersion,
+                        ownType.releaseNumber,
+                        ownType.manifest.stateVersion())));
+        return;
       }
       activation.awaitMigration(
-          releases.findType(activation.getReleaseNumber(), activation.objectId),
-          new MigrationWait(activation.getScript(), clock.getNanoTime(), holdNanos));
+          ownType, new MigrationWait(activation.getScript(), clock.getNanoTime(), holdNanos));
     } else {
       turns.migrateState(activation, type, releases.findType(reversingNumber, activation.objectId));
     }
   }
 
   private void endVisit(Activation activation, boolean isForInputs) {
+    context.memory().declinedLoads.clearDeclines(activation.objectId);
     ObjectLog log = activation.getLog();
     memory.setSize(activation, log.estimateHeapBytes());
     long idleDelayMillis = getIdleDelayMillis(activation);

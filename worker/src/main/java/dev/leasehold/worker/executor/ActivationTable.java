@@ -1,15 +1,19 @@
 package dev.leasehold.worker.executor;
 
+import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.ObjectMap;
 import dev.leasehold.protocol.codec.ByteReader;
+import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ObjectRequest;
 import dev.leasehold.protocol.shard.CallKey;
 import dev.leasehold.protocol.shard.ChainRoot;
 import dev.leasehold.protocol.shard.Delivery;
 import dev.leasehold.protocol.shard.ObjectHeader;
 import dev.leasehold.protocol.shard.TurnInput;
+import dev.leasehold.protocol.shard.UnloggedOutput;
 import dev.leasehold.protocol.shard.WorkerMessage;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -41,6 +45,9 @@ final class ActivationTable {
 
   /** Those of the current frame, so that each mailbox is scanned once. */
   private final Map<Activation, Set<Long>> withdrawnIds = new LinkedHashMap<>();
+
+  /** By object ID, the discarded activations whose calls {@link #refuseCalls} answers. */
+  private final Map<String, Activation> refusingActivations = new HashMap<>();
 
   private int tickingCount;
 
@@ -104,6 +111,7 @@ final class ActivationTable {
   /** Drops what a closed link has delivered, because the next link delivers it again. */
   void discardDeliveries() {
     logs.discardUngranted();
+    refusingActivations.clear();
     forEach(activation -> activation.mailbox.clear(admission::countRemoved));
     forEach(UnloggedQueries::abandonQueries);
   }
@@ -158,6 +166,40 @@ final class ActivationTable {
     }
   }
 
+  /**
+   * Fails the waiting calls of {@code activation}, for which the heap has no room, and those that
+   * arrive until {@link #stopRefusingCalls}. The caller must discard it.
+   */
+  void refuseCalls(Activation activation) {
+    refusingActivations.put(activation.objectId, activation);
+    activation.mailbox.clear(
+        input -> {
+          admission.countRemoved(input);
+          refuseCall(activation, input);
+        });
+  }
+
+  void stopRefusingCalls(Activation activation) {
+    refusingActivations.remove(activation.objectId, activation);
+  }
+
+  /** Other inputs are delivered again to the next owner. */
+  private void refuseCall(Activation activation, Input input) {
+    if (input instanceof Input.FromClient call && call.request() instanceof ObjectRequest.Invoke) {
+      ObjectReply failure =
+          new ObjectReply.Failure(
+                  ErrorCode.UNAVAILABLE,
+                  "The worker's heap of %d MiB has no room to load %s; add workers, or give them a larger heap"
+                      .formatted(memory.getWorkerHeapBytes() >> 20, activation.objectId))
+              .withRetrySafe(call.call() != null);
+      // The answer depends on no version of the object.
+      registration.addOutput(
+          new UnloggedOutput.Answer(
+              call.deliveryId(), activation.epoch, 0, ObjectReply.CODEC.encode(failure)));
+      scheduler.requestSlice();
+    }
+  }
+
   void discardActivations() {
     List.copyOf(activations.values()).forEach(this::discardActivation);
   }
@@ -209,6 +251,10 @@ final class ActivationTable {
 
   private void acceptDelivery(Delivery delivery) {
     Activation activation = activations.get(delivery.objectId());
+    if (activation == null
+        && (delivery instanceof Delivery.Call || delivery instanceof Delivery.Read)) {
+      activation = refusingActivations.get(delivery.objectId());
+    }
     if (activation == null || activation.epoch != delivery.epoch()) {
       return;
     }
@@ -246,6 +292,10 @@ final class ActivationTable {
   }
 
   private void addInput(Activation activation, Input input) {
+    if (activation.isDiscarded()) {
+      refuseCall(activation, input);
+      return;
+    }
     boolean isResponse =
         input instanceof Input.FromObject fromObject
             && (fromObject.message() instanceof ObjectMessage.Result

@@ -11,7 +11,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rejects clients' calls under overload. Messages between objects are never rejected.
+ * Rejects clients' calls under overload. Messages between objects are never rejected, but {@link
+ * LateChains} stops their roots.
  *
  * <p>A burst may queue for up to {@link ExecutorLimits#maxQueueDelayMillis}. Once an object's
  * {@link OverloadDetector} reports overload, the limit drops to a twelfth until rejections stop. If
@@ -33,6 +34,7 @@ final class AdmissionControl {
   private final long maxDelayNanos;
   private final long overloadDelayNanos;
   private final OverloadDetector executorOverload;
+  private final LateChains lateChains;
 
   private final Map<ChainRoot, RootThrottle> throttledRoots = new HashMap<>();
 
@@ -61,6 +63,7 @@ final class AdmissionControl {
     maxDelayNanos = context.limits().maxQueueDelayMillis() * TurnClock.NANOS_PER_MILLI;
     overloadDelayNanos = maxDelayNanos / OVERLOAD_DELAY_DIVISOR;
     executorOverload = new OverloadDetector(maxDelayNanos, clock.getNanoTime());
+    lateChains = new LateChains(clock, maxDelayNanos);
   }
 
   int getQueuedInputCount() {
@@ -140,8 +143,7 @@ final class AdmissionControl {
   /** Rejects {@code call}, which is about to run, and returns true, if it has waited too long. */
   boolean rejectIfLate(Activation activation, Input.FromClient call) {
     long nowNanos = clock.getNanoTime();
-    long delayNanos =
-        Math.min(nowNanos - call.arrivalNanos(), nowNanos - activation.getRunnableSinceNanos());
+    long delayNanos = getDelayNanos(activation, call);
     if (delayNanos <= overloadDelayNanos
         || !(call.request() instanceof ObjectRequest.Invoke invoke)) {
       return false;
@@ -162,8 +164,27 @@ final class AdmissionControl {
     return isRejected;
   }
 
+  /** Call it before {@code input} runs. */
+  void stopRootIfLate(Activation activation, Input.FromObject input) {
+    long delayNanos = getDelayNanos(activation, input);
+    ChainRoot root = input.root();
+    if (delayNanos > overloadDelayNanos
+        && root != null
+        && ChainRoot.isCommand(root)
+        && input.message() instanceof ObjectMessage.Request request
+        && !request.isContinuation()) {
+      lateChains.recordDelay(activation.registration, root, request.chain(), delayNanos);
+    }
+  }
+
+  private long getDelayNanos(Activation activation, Input input) {
+    long nowNanos = clock.getNanoTime();
+    return Math.min(nowNanos - input.arrivalNanos(), nowNanos - activation.getRunnableSinceNanos());
+  }
+
   /** Counts a turn against the call of another object from which it descends. */
   void chargeRoot(ChainRoot root, long turnNanos) {
+    lateChains.chargeRoot(root, turnNanos);
     clearExpiredFunctions();
     LateFunction late = lateFunctions.isEmpty() ? null : lateFunctions.get(root.toTypeRoot());
     if (late != null) {
@@ -196,7 +217,11 @@ final class AdmissionControl {
       totalNanos += late.getRecentNanos(clock.getUptimeMillis());
     }
     long usedNanos = called.getRecentNanos(clock.getUptimeMillis());
-    return function.cost.getTurnCount() > 0 && 2L * lateFunctions.size() * usedNanos >= totalNanos;
+    // Chains from other executors count as one more function, if that lowers this one's share.
+    long remoteNanos = lateChains.getRecentNanos(lateFunctions.keySet());
+    return function.cost.getTurnCount() > 0
+        && 2L * lateFunctions.size() * usedNanos >= totalNanos
+        && 2L * (lateFunctions.size() + 1) * usedNanos >= totalNanos + remoteNanos;
   }
 
   /**

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ChainBudget {
   /** From this many hops on, every message counts {@link #DEEP_MESSAGE_WEIGHT} times. */
-  private static final int DEEP_HOP_COUNT = 8;
+  static final int DEEP_HOP_COUNT = 8;
 
   private static final int DEEP_MESSAGE_WEIGHT = 20;
 

@@ -46,7 +46,8 @@ final class CostCounter {
     return new CostEntry(name, getTurnCount() / seconds, millis / seconds);
   }
 
-  private static double getRecentSeconds(long uptimeMillis) {
+  /** Returns the period that {@link #getRecentNanos} covers. */
+  static double getRecentSeconds(long uptimeMillis) {
     return (WINDOW_MILLIS + uptimeMillis % WINDOW_MILLIS) / 1e3;
   }
 

@@ -1,10 +1,12 @@
 package dev.leasehold.worker.executor;
 
+import dev.leasehold.protocol.release.TypeManifest;
 import dev.leasehold.script.ScriptInstance;
 import dev.leasehold.script.SuspendedHandler;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which new handlers may start on an object's old release while its migration waits for
@@ -23,6 +25,9 @@ import java.util.Set;
  */
 final class MigrationWait {
   static final long INITIAL_HOLD_NANOS = 1_000_000_000L;
+
+  /** All requests of a new session wait for it to begin, and its gateway fails them after 10 s. */
+  private static final long MAX_SESSION_HOLD_NANOS = 8_000_000_000L;
 
   private enum Stage {
     HOLDING_ALL,
@@ -43,6 +48,9 @@ final class MigrationWait {
   private Stage stage = Stage.HOLDING_ALL;
   private long holdEndNanos;
 
+  /** When the current hold first held a new session; otherwise null. */
+  private @Nullable Long sessionHoldStartNanos;
+
   MigrationWait(ScriptInstance script, long nowNanos, long initialHoldNanos) {
     this.script = script;
     startNanos = nowNanos;
@@ -55,6 +63,7 @@ final class MigrationWait {
       stage = Stage.OPEN;
       heldFunctions.clear();
       heldSenders.clear();
+      sessionHoldStartNanos = null;
       listedHandlers.clear();
       listedHandlers.addAll(script.listHandlers());
       return true;
@@ -81,6 +90,17 @@ final class MigrationWait {
   /** No caller expects the new release of a tick, so the first hold leaves ticks on schedule. */
   boolean holdsTick(MethodBinding tick) {
     return heldFunctions.contains(tick.name);
+  }
+
+  /** Returns whether a new session must begin later, because of its {@code onConnect}. */
+  boolean holdNewSession(long nowNanos) {
+    if (!heldFunctions.contains(TypeManifest.ON_CONNECT)) {
+      return false;
+    }
+    if (sessionHoldStartNanos == null) {
+      sessionHoldStartNanos = nowNanos;
+    }
+    return nowNanos - sessionHoldStartNanos < MAX_SESSION_HOLD_NANOS;
   }
 
   /** Returns whether a request from the object {@code sender} must wait, and remembers if so. */

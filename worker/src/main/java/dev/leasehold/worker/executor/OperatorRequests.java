@@ -100,12 +100,21 @@ final class OperatorRequests {
           activation.objectId
               + " has suspended handlers; wait for them, or end them with 'handlers cancel', before editing its state");
     }
+    int previousVersion = activation.getScript().getStateVersion();
     try {
       handlers.replaceState(edit.state(), selectStateVersion(activation, edit.stateVersion()));
     } catch (StateTooLargeException error) {
       return new Failure(ErrorCode.TOO_LARGE, String.valueOf(error.getMessage()));
     } catch (IllegalArgumentException error) {
       return new Failure(ErrorCode.INVALID_REQUEST, String.valueOf(error.getMessage()), null, null);
+    }
+    if (activation.getScript().getStateVersion() != previousVersion) {
+      activation.markVersionEdited();
+    }
+    // A blocked object adopts no release, but its release tells which one defined the new version.
+    TypeBinding type = activation.getType();
+    if (type != null && activation.getScript().getStateVersion() > previousVersion) {
+      activation.raiseRelease(type.scripts.getRelease().getOriginalNumber());
     }
     // A migration that failed on the old state may succeed now.
     activation.invalidateBinding();

@@ -140,7 +140,11 @@ final class ReleaseCache {
 
   /** Returns the active release, or null unless it is loaded. */
   @Nullable Release findActiveRelease() {
-    Entry entry = entries.get(activeNumber);
+    return findRelease(activeNumber);
+  }
+
+  @Nullable Release findRelease(int number) {
+    Entry entry = entries.get(number);
     return entry == null ? null : entry.scripts().getRelease();
   }
 

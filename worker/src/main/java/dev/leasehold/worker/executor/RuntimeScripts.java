@@ -64,7 +64,8 @@ final class RuntimeScripts {
         new ReleaseManifest(types, release.manifest().loadTimeMillis()),
         release.canary(),
         release.reversals(),
-        release.replacedVersions());
+        release.replacedVersions(),
+        release.copiedRelease());
   }
 
   private static String readSource(String path) {

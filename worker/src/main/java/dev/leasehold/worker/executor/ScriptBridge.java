@@ -16,6 +16,7 @@ import dev.leasehold.script.LoadedRelease;
 import dev.leasehold.script.ScriptHost;
 import dev.leasehold.script.ServiceCall;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -162,15 +163,18 @@ final class ScriptBridge implements ScriptHost {
   }
 
   @Override
-  public @Nullable String checkGrowth(long stateGrowthBytes, int timerCount, long timerBytes) {
+  public @Nullable String checkGrowth(
+      long stateGrowthBytes, int sleepCount, Map<String, Integer> timerBytes) {
     Activation activation = turn.getActivation();
-    String violation =
-        findMemoryViolation(
-            activation,
-            stateGrowthBytes,
-            timerBytes + (long) timerCount * Schedule.TIMER_OVERHEAD_BYTES);
+    long addedTimerBytes = (long) sleepCount * Schedule.TIMER_OVERHEAD_BYTES;
+    for (Map.Entry<String, Integer> timer : timerBytes.entrySet()) {
+      addedTimerBytes +=
+          (timer.getValue() == 0 ? 0 : timer.getValue() + Schedule.TIMER_OVERHEAD_BYTES)
+              - activation.getSchedule().getTimerBytes(timer.getKey());
+    }
+    String violation = findMemoryViolation(activation, stateGrowthBytes, addedTimerBytes);
     if (violation != null
-        && timerCount > 0
+        && addedTimerBytes > 0
         && activation.getType() != null
         && CreatorTypes.containsType(
             handler.chain().creatorTypes(), activation.getType().typeHash)) {

@@ -9,6 +9,7 @@ import dev.leasehold.protocol.object.DeadLetterContent;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.protocol.release.RuntimeTypes;
 import dev.leasehold.protocol.release.TypeManifest;
+import dev.leasehold.protocol.shard.ChainRoot;
 import dev.leasehold.script.SuspendedHandler;
 import dev.leasehold.worker.executor.StoredSession.Phase;
 import java.util.ArrayList;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * before a recovery, whose detachment may be lost. A hook starts only after the object's previous
  * one has returned or thrown. Until then a new session is refused, which its gateway retries, and
  * the end of a session is postponed.
+ *
+ * <p>A timer overtakes queued requests, one of which may attach a connection in time. So the timer
+ * sends {@link #CONFIRM_EXPIRY} behind them, and repeats that in case a recovery has lost it.
  */
 final class SessionHooks {
   /** The arguments of these two are the client's session key and the connection's ID. */
@@ -35,6 +39,9 @@ final class SessionHooks {
 
   /** Sent to a gateway object. If that no longer exists, the answer is {@link #DETACH}. */
   private static final String CHECK_CONNECTION = "leasehold:checkConnection";
+
+  /** Sent by an object to itself. The arguments are those of the session's timer. */
+  private static final String CONFIRM_EXPIRY = "leasehold:confirmExpiry";
 
   /** {@code leasehold-gateway.js} knows this reason. */
   private static final String HOOK_RUNNING = "session_hook_running";
@@ -82,6 +89,8 @@ final class SessionHooks {
       if (!turn.getActivation().exists()) {
         sendRequest(sender, DETACH, arguments, chain);
       }
+    } else if (method.equals(CONFIRM_EXPIRY) && turn.getActivation().objectId.equals(sender)) {
+      confirmExpiry(arguments);
     } else {
       return false;
     }
@@ -196,20 +205,58 @@ final class SessionHooks {
     }
   }
 
-  /**
-   * Ends {@code session}, whose timer has fired, unless it has connections or a hook is running.
-   */
-  void endSession(StoredSession session) {
-    Activation activation = turn.getActivation();
-    SuspendedHandler hook = findRunningHook(activation);
+  /** Handles the timer of {@code session}, which has fired and been removed. */
+  void runTimer(StoredSession session) {
     if (!session.connections().isEmpty()) {
       checkConnections(session);
-    } else if (hook != null) {
+    } else if (StoredSession.CONFIRMED_EXPIRY.equals(session.expiry())) {
+      endSession(session);
+    } else {
+      StoredSession expired = session.withExpiry(clock.getWallTimeMillis() + GRACE_PERIOD_MILLIS);
+      writeSession(expired);
+      // With the schedule as its root, this message would stop a congested object's own ticks.
+      turn.setRoot(new ChainRoot("", ChainRoot.hashMethod(CONFIRM_EXPIRY)));
+      sendRequest(
+          turn.getActivation().objectId,
+          CONFIRM_EXPIRY,
+          expired.toTimer().arguments(),
+          handlers.createOwnChain());
+    }
+  }
+
+  /** Has no effect if a connection has been attached since the message was sent. */
+  private void confirmExpiry(byte[] timerArguments) {
+    Activation activation = turn.getActivation();
+    StoredSession session =
+        streamSessions(activation)
+            .filter(stored -> stored.expiry() != null)
+            .filter(stored -> Arrays.equals(stored.toTimer().arguments(), timerArguments))
+            .findFirst()
+            .orElse(null);
+    if (session == null) {
+      return;
+    }
+    MigrationWait wait = activation.getMigrationWait();
+    if (activation.acceptsTick()
+        && (wait == null || !wait.holdsMethod(TypeManifest.ON_DISCONNECT))) {
+      turn.setRoot(null);
+      activation.getSchedule().removeTimer(session.timerName());
+      endSession(session);
+    } else {
+      writeSession(session.withConfirmedExpiry(clock.getWallTimeMillis()));
+    }
+  }
+
+  /** Ends {@code session}, whose timer has been removed, unless a hook is running. */
+  private void endSession(StoredSession session) {
+    Activation activation = turn.getActivation();
+    SuspendedHandler hook = findRunningHook(activation);
+    if (hook != null) {
       // Each attempt adds to the log that the hook retains, so the delay grows with the hook's age.
       long nowMillis = clock.getWallTimeMillis();
       long ageMillis = nowMillis - HandlerContext.CODEC.decode(hook.attachment()).startTimeMillis();
       long delayMillis = Math.clamp(ageMillis / 32, MIN_POSTPONEMENT_MILLIS, GRACE_PERIOD_MILLIS);
-      writeSession(session.withConnections(List.of(), nowMillis + delayMillis));
+      writeSession(session.withConfirmedExpiry(nowMillis + delayMillis));
     } else if (activation.hasHook(TypeManifest.ON_DISCONNECT)) {
       startHook(TypeManifest.ON_DISCONNECT, session, handlers.createOwnChain());
     } else if (session.phase().expectsOnDisconnect()) {
@@ -274,11 +321,17 @@ final class SessionHooks {
       writeConnections(session, connections);
       return null;
     }
+    MigrationWait wait = turn.getActivation().getMigrationWait();
+    if (wait != null && wait.holdNewSession(clock.getNanoTime())) {
+      // Holding the request would also hold the resumptions that follow it from its gateway.
+      return RequestFailures.createRefusal(
+          HOOK_RUNNING, turn.getActivation().objectId + " awaits its migration");
+    }
     Failure failure = checkNoHookRunning(turn.getActivation());
     if (failure == null) {
       beginSession(
           new StoredSession(
-              timerName, connectionId, Phase.PENDING, List.of(connection), NEVER_MILLIS),
+              timerName, connectionId, Phase.PENDING, List.of(connection), NEVER_MILLIS, null),
           chain);
     }
     return failure;

@@ -10,10 +10,21 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A session, which its object stores as a timer. The timer's method names the phase, and its
- * arguments are the session's ID followed by those of its connections.
+ * arguments are the session's ID followed by those of its connections, or by {@code expiry}.
+ *
+ * @param expiry null until the grace period has passed. Then it names that period, until the object
+ *     has run the requests that were queued at its end, and is {@link #CONFIRMED_EXPIRY} afterwards
  */
 record StoredSession(
-    String timerName, String id, Phase phase, List<Connection> connections, long endTimeMillis) {
+    String timerName,
+    String id,
+    Phase phase,
+    List<Connection> connections,
+    long endTimeMillis,
+    @Nullable String expiry) {
+  private static final String EXPIRY_PREFIX = "expiry:";
+  static final String CONFIRMED_EXPIRY = EXPIRY_PREFIX + "confirmed";
+
   /**
    * One connection, stored as its components with spaces between them.
    *
@@ -66,12 +77,14 @@ record StoredSession(
     List<String> ids = StringArrays.parseJson(timer.arguments());
     for (Phase phase : Phase.values()) {
       if (phase.timerMethod.equals(timer.method()) && !ids.isEmpty()) {
+        boolean hasExpired = ids.size() == 2 && ids.getLast().startsWith(EXPIRY_PREFIX);
         return new StoredSession(
             timer.name(),
             ids.getFirst(),
             phase,
-            ids.stream().skip(1).map(Connection::parseText).toList(),
-            timer.dueTimeMillis());
+            hasExpired ? List.of() : ids.stream().skip(1).map(Connection::parseText).toList(),
+            timer.dueTimeMillis(),
+            hasExpired ? ids.getLast() : null);
       }
     }
     return null;
@@ -79,17 +92,30 @@ record StoredSession(
 
   ObjectTimer toTimer() {
     List<String> ids =
-        Stream.concat(Stream.of(id), connections.stream().map(Connection::formatText)).toList();
+        expiry != null
+            ? List.of(id, expiry)
+            : Stream.concat(Stream.of(id), connections.stream().map(Connection::formatText))
+                .toList();
     return new ObjectTimer(
         timerName, endTimeMillis, phase.timerMethod, StringArrays.formatJson(ids));
   }
 
   StoredSession withPhase(Phase newPhase) {
-    return new StoredSession(timerName, id, newPhase, connections, endTimeMillis);
+    return new StoredSession(timerName, id, newPhase, connections, endTimeMillis, expiry);
   }
 
   StoredSession withConnections(List<Connection> newConnections, long newEndTimeMillis) {
-    return new StoredSession(timerName, id, phase, newConnections, newEndTimeMillis);
+    return new StoredSession(timerName, id, phase, newConnections, newEndTimeMillis, null);
+  }
+
+  /** Keeps the name of a grace period that has passed already. */
+  StoredSession withExpiry(long newEndTimeMillis) {
+    String name = expiry != null ? expiry : EXPIRY_PREFIX + endTimeMillis;
+    return new StoredSession(timerName, id, phase, List.of(), newEndTimeMillis, name);
+  }
+
+  StoredSession withConfirmedExpiry(long newEndTimeMillis) {
+    return new StoredSession(timerName, id, phase, List.of(), newEndTimeMillis, CONFIRMED_EXPIRY);
   }
 
   List<Connection> listConnectionsBefore(long eventNumberOffset) {

@@ -177,6 +177,8 @@ final class TurnRunner {
     admission.countRemoved(input);
     if (input instanceof Input.FromClient call && admission.rejectIfLate(activation, call)) {
       return true;
+    } else if (input instanceof Input.FromObject message) {
+      admission.stopRootIfLate(activation, message);
     }
     turn.begin(activation);
     turn.history.setQueuedNanos(clock.getNanoTime() - input.arrivalNanos());
@@ -431,6 +433,7 @@ final class TurnRunner {
           switch (message.message()) {
             case ObjectMessage.Request request ->
                 wait != null
+                    && !request.isContinuation()
                     && !isAwaitedByOldHandler(request)
                     && wait.holdRequest(message.sender(), request.method());
             case ObjectMessage.Result _, ObjectMessage.Rejection _ ->
@@ -797,7 +800,7 @@ final class TurnRunner {
     activation.getSchedule().removeTimer(timer.name());
     StoredSession session = StoredSession.fromTimer(timer);
     if (session != null) {
-      sessions.endSession(session);
+      sessions.runTimer(session);
     } else if (!SubscriberAdmissions.isAdmission(timer)
         && !postponeForPlayerBudget(activation, timer)) {
       invokeMethod(

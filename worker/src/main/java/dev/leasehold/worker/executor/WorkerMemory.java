@@ -13,6 +13,8 @@ public final class WorkerMemory {
     boolean isNearlyFull(long recentBytes, long addedBytes);
   }
 
+  final DeclinedLoads declinedLoads = new DeclinedLoads();
+
   private final long heapBytes;
   private final LongSupplier measureRetainedBytes;
   private final HeapProbe probe;

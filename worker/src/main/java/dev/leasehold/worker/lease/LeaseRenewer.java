@@ -1,5 +1,7 @@
 package dev.leasehold.worker.lease;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.leasehold.protocol.shard.LinkMessage;
 import dev.leasehold.protocol.shard.Message;
 import dev.leasehold.protocol.shard.WorkerMessage;
@@ -22,6 +24,10 @@ import org.jspecify.annotations.Nullable;
  * store node that the worker reaches it. It has a loop and connections of its own, so neither a
  * long turn nor a large batch delays a renewal. Its loop and the executors' loops must share one
  * monotonic clock.
+ *
+ * <p>Renewals are a thin stream, in which TCP repeats a lost packet only after a timeout that
+ * doubles. While one is unanswered, the following ones are also sent on the data connection. A
+ * lease counts from its renewal's send time, so neither the path nor the order of replies matters.
  */
 public final class LeaseRenewer implements AutoCloseable, HeapUsage.PauseListener {
   /** Allows for a difference in clock rate between this worker and the shard leader. */
@@ -35,8 +41,13 @@ public final class LeaseRenewer implements AutoCloseable, HeapUsage.PauseListene
 
   private final String workerName;
   private final ClusterRouter router;
+  private final ClusterRouter fallbackRouter;
   private final EventLoop loop;
   private final Map<Integer, Link> links = new HashMap<>();
+
+  /** The open links of {@link #fallbackRouter}. */
+  private final Map<Integer, FallbackLink> fallbackLinks = new HashMap<>();
+
   private final Map<Integer, List<RegistrationLease>> leasesByShard = new TreeMap<>();
   private final ClusterClock clock = new ClusterClock();
   private long durationNanos = WorkerMessage.MIN_LEASE_NANOS;
@@ -55,8 +66,24 @@ public final class LeaseRenewer implements AutoCloseable, HeapUsage.PauseListene
       Set<Integer> pendingShardIds,
       CompletableFuture<Boolean> confirmation) {}
 
-  /** Takes over {@code router}, which must not have been started. */
-  public LeaseRenewer(String workerName, ClusterRouter router) {
+  private static final class FallbackLink {
+    final Link link;
+
+    /** Limits the link to one renewal, for the reason of {@link #MAX_UNANSWERED_RENEWALS}. */
+    boolean isAwaitingReply;
+
+    FallbackLink(Link link) {
+      this.link = link;
+    }
+  }
+
+  /**
+   * Takes over both routers, which must share one loop and not have been started.
+   *
+   * @param fallbackRouter uses the worker's data connections
+   */
+  public LeaseRenewer(String workerName, ClusterRouter router, ClusterRouter fallbackRouter) {
+    this.fallbackRouter = fallbackRouter;
     this.workerName = workerName;
     this.router = router;
     this.loop = router.getLoop();
@@ -65,6 +92,7 @@ public final class LeaseRenewer implements AutoCloseable, HeapUsage.PauseListene
 
   public void start() {
     router.start(_ -> new LeaderListener());
+    fallbackRouter.start(_ -> new FallbackListener());
     loop.execute(this::renewLeases);
   }
 
@@ -102,7 +130,7 @@ public final class LeaseRenewer implements AutoCloseable, HeapUsage.PauseListene
           pause =
               new Pause(
                   loop.getNanoTime(), pauseNanos, new HashSet<>(links.keySet()), confirmation);
-          leasesByShard.forEach(this::sendRenewal);
+          renewShards();
         });
     return confirmation;
   }
@@ -117,6 +145,7 @@ public final class LeaseRenewer implements AutoCloseable, HeapUsage.PauseListene
   public void close() {
     isClosed = true;
     router.close();
+    fallbackRouter.close();
   }
 
   private List<RegistrationLease> getLeases(int shardId) {
@@ -127,7 +156,7 @@ public final class LeaseRenewer implements AutoCloseable, HeapUsage.PauseListene
     if (isClosed) {
       return;
     }
-    leasesByShard.forEach(this::sendRenewal);
+    renewShards();
     long intervalNanos = durationNanos / WorkerMessage.RENEWALS_PER_LEASE;
     // A ping shares the packet of a renewal, and so costs a leader none.
     if (loop.getNanoTime() + intervalNanos - pingNanos > LinkMessage.Ping.MAX_INTERVAL_NANOS) {
@@ -137,28 +166,82 @@ public final class LeaseRenewer implements AutoCloseable, HeapUsage.PauseListene
     loop.schedule(intervalNanos, this::renewLeases);
   }
 
+  private void renewShards() {
+    leasesByShard.forEach(
+        (shardId, leases) -> {
+          boolean isUnanswered =
+              !links.containsKey(shardId)
+                  || leases.stream().anyMatch(lease -> lease.unansweredRenewalCount > 0);
+          sendRenewal(shardId, leases);
+          if (isUnanswered) {
+            sendFallback(shardId, leases);
+          }
+        });
+  }
+
+  private void sendFallback(int shardId, List<RegistrationLease> leases) {
+    FallbackLink fallback = fallbackLinks.get(shardId);
+    List<RegistrationLease> renewable =
+        leases.stream().filter(lease -> !lease.isExecutorStalled(loop.getNanoTime())).toList();
+    if (fallback != null && !fallback.isAwaitingReply && !renewable.isEmpty()) {
+      fallback.isAwaitingReply = true;
+      fallback.link.send(new WorkerMessage.FallbackRenew(createRenewal(renewable)));
+    }
+  }
+
   private void sendRenewal(int shardId, List<RegistrationLease> leases) {
     Link link = links.get(shardId);
     if (link == null) {
       return;
     }
-    List<WorkerMessage.ExecutorLoad> executors = new ArrayList<>();
+    List<RegistrationLease> renewable = new ArrayList<>();
     for (RegistrationLease lease : leases) {
       if (lease.unansweredRenewalCount < MAX_UNANSWERED_RENEWALS
           && !lease.isExecutorStalled(loop.getNanoTime())) {
         lease.unansweredRenewalCount++;
-        executors.add(
-            new WorkerMessage.ExecutorLoad(lease.getRegistrationId(), lease.getLoadPermille()));
+        renewable.add(lease);
       }
     }
-    if (!executors.isEmpty()) {
-      link.send(
-          new WorkerMessage.Renew(
-              loop.getNanoTime(),
-              WorkerMessage.RENEWALS_PER_LEASE * roundTripNanos,
-              pause == null ? 0 : pause.durationNanos(),
-              executors));
+    if (!renewable.isEmpty()) {
+      link.send(createRenewal(renewable));
     }
+  }
+
+  private WorkerMessage.Renew createRenewal(List<RegistrationLease> leases) {
+    return new WorkerMessage.Renew(
+        loop.getNanoTime(),
+        WorkerMessage.RENEWALS_PER_LEASE * roundTripNanos,
+        pause == null ? 0 : pause.durationNanos(),
+        leases.stream()
+            .map(
+                lease ->
+                    new WorkerMessage.ExecutorLoad(
+                        lease.getRegistrationId(), lease.getLoadPermille()))
+            .toList());
+  }
+
+  private List<RegistrationLease> listRenewed(int shardId, WorkerMessage.Renewed renewed) {
+    return getLeases(shardId).stream()
+        .filter(lease -> renewed.registrationIds().contains(lease.getRegistrationId()))
+        .toList();
+  }
+
+  /** Counts from the send time, so a late reply cannot extend the lease. */
+  private static long computeDeadline(WorkerMessage.Renewed renewed) {
+    long durationNanos = renewed.durationNanos();
+    return renewed.sendTimeNanos() + durationNanos - durationNanos / MARGIN_DIVISOR;
+  }
+
+  /** Sends the renewals that {@link #MAX_UNANSWERED_RENEWALS} has withheld. */
+  private void resumeRenewals(int shardId, WorkerMessage.Renewed renewed) {
+    List<RegistrationLease> withheld = new ArrayList<>();
+    for (RegistrationLease lease : listRenewed(shardId, renewed)) {
+      if (lease.unansweredRenewalCount == MAX_UNANSWERED_RENEWALS) {
+        withheld.add(lease);
+      }
+      lease.unansweredRenewalCount = 0;
+    }
+    sendRenewal(shardId, withheld);
   }
 
   private void extendLeases(int shardId, WorkerMessage.Renewed renewed) {
@@ -173,24 +256,36 @@ public final class LeaseRenewer implements AutoCloseable, HeapUsage.PauseListene
             loop.getNanoTime() - renewed.sendTimeNanos(),
             roundTripNanos * 15 / 16,
             WorkerMessage.MIN_LEASE_NANOS);
-    List<RegistrationLease> withheld = new ArrayList<>();
-    for (RegistrationLease lease : getLeases(shardId)) {
-      if (renewed.registrationIds().contains(lease.getRegistrationId())) {
-        // Counted from the send time, so a late reply cannot extend the lease.
-        lease.extendDeadline(
-            renewed.sendTimeNanos() + durationNanos - durationNanos / MARGIN_DIVISOR);
-        if (lease.unansweredRenewalCount == MAX_UNANSWERED_RENEWALS) {
-          withheld.add(lease);
-        }
-        lease.unansweredRenewalCount = 0;
-      }
-    }
-    sendRenewal(shardId, withheld);
+    listRenewed(shardId, renewed).forEach(lease -> lease.extendDeadline(computeDeadline(renewed)));
     if (pause != null
         && renewed.sendTimeNanos() - pause.announcementNanos() >= 0
         && pause.pendingShardIds().remove(shardId)
         && pause.pendingShardIds().isEmpty()) {
       pause.confirmation().complete(true);
+    }
+  }
+
+  private final class FallbackListener implements Link.Listener {
+    @Override
+    public void onLinkOpened(int shardId, Link link) {
+      fallbackLinks.put(shardId, new FallbackLink(link));
+    }
+
+    @Override
+    public void onMessage(int shardId, Message message) {
+      if (message instanceof WorkerMessage.Renewed renewed) {
+        requireNonNull(fallbackLinks.get(shardId)).isAwaitingReply = false;
+        // The data connection's round trip must not lengthen leases that do not depend on it.
+        if (listRenewed(shardId, renewed).stream()
+            .anyMatch(lease -> lease.isExtendedBy(computeDeadline(renewed)))) {
+          extendLeases(shardId, renewed);
+        }
+      }
+    }
+
+    @Override
+    public void onLinkClosed(int shardId) {
+      fallbackLinks.remove(shardId);
     }
   }
 
@@ -206,6 +301,7 @@ public final class LeaseRenewer implements AutoCloseable, HeapUsage.PauseListene
     public void onMessage(int shardId, Message message) {
       if (message instanceof WorkerMessage.Renewed renewed) {
         extendLeases(shardId, renewed);
+        resumeRenewals(shardId, renewed);
       } else if (message instanceof WorkerMessage.Expired(long registrationId)) {
         getLeases(shardId).stream()
             .filter(lease -> lease.getRegistrationId() == registrationId)

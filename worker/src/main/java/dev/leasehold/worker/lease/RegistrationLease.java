@@ -63,8 +63,12 @@ public final class RegistrationLease {
     return loadPermille;
   }
 
+  boolean isExtendedBy(long newDeadlineNanos) {
+    return newDeadlineNanos - deadlineNanos > 0;
+  }
+
   void extendDeadline(long newDeadlineNanos) {
-    if (newDeadlineNanos - deadlineNanos > 0) {
+    if (isExtendedBy(newDeadlineNanos)) {
       deadlineNanos = newDeadlineNanos;
       isConfirmed = true;
       onRenewed.run();

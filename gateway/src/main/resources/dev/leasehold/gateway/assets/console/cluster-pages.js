@@ -118,12 +118,12 @@ function createQuantileSeries(histogram) {
  */
 function renderStatus(page, { nodes, shards, activeRelease, ticksPaused, disabledMethods, error }) {
   page.setError("control group", error);
+  // Each shard contributes to both the stored and the active objects.
+  const hasAllShards = shards.every((shard) => "objectCount" in shard);
   renderDescriptionList(page.findElement("#summary"), {
     "Nodes up": error ? "unknown" : `${nodes.filter((node) => node.up).length} of ${nodes.length}`,
-    "Stored objects": shards.every((shard) => "objectCount" in shard)
-      ? shards.reduce((sum, shard) => sum + shard.objectCount, 0)
-      : undefined,
-    "Active objects": nodes.reduce((sum, node) => sum + node.activeObjectCount, 0),
+    "Stored objects": hasAllShards ? shards.reduce((sum, shard) => sum + shard.objectCount, 0) : undefined,
+    "Active objects": hasAllShards && !error ? nodes.reduce((sum, node) => sum + node.activeObjectCount, 0) : undefined,
     Release: activeRelease,
     Ticks: ticksPaused ? createWarning("paused") : "running",
     "Disabled methods": disabledMethods.length > 0 ? createWarning(disabledMethods.join(", ")) : "none",
@@ -132,7 +132,7 @@ function renderStatus(page, { nodes, shards, activeRelease, ticksPaused, disable
     Name: (node) => node.name,
     Role: (node) => node.role,
     Status: (node) => (error ? createWarning("unknown") : describeNodeStatus(node)),
-    Objects: (node) => (node.role === "worker" ? node.activeObjectCount : undefined),
+    Objects: (node) => (node.role === "worker" && hasAllShards ? node.activeObjectCount : undefined),
     "CPU cores": (node) => node.cpuCores,
     "Heap MiB": (node) => node.heapBytes && Math.round(node.heapBytes / 2 ** 20),
   });
