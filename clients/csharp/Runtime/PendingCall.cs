@@ -117,11 +117,26 @@ namespace Leasehold
             {
                 throw CreateInvalidRequest($"argument '{value.Path}' ({(double)value}) is not a finite number");
             }
+            object number = (value as JValue)?.Value;
+            if ((number is long || number is ulong || number is decimal) && IsInexactInteger(Convert.ToDecimal(number)))
+            {
+                throw CreateInvalidRequest($"argument '{value.Path}' ({value}) would be rounded to a double; send it as a string");
+            }
             if ((value is JObject || value is JArray) && --remainingDepth < 0)
             {
                 throw CreateInvalidRequest($"args are nested deeper than {MaxArgumentDepth} levels");
             }
             foreach (JToken child in value.Children()) ValidateValue(child, remainingDepth);
+        }
+
+        /// <summary>The server cannot tell some of these integers from a double as JavaScript prints it.</summary>
+        private static bool IsInexactInteger(decimal value)
+        {
+            const long maxSignificand = 1L << 53;
+            decimal significand = Math.Abs(decimal.Truncate(value));
+            if (significand != Math.Abs(value)) return false;
+            while (significand > maxSignificand && significand % 2 == 0) significand /= 2;
+            return significand > maxSignificand;
         }
 
         private static LeaseholdException CreateInvalidRequest(string detail) =>

@@ -15,6 +15,10 @@ import { LeaseholdError, RefusedError } from "./errors.js";
 const RENEWAL_INTERVAL_MS = 2000;
 const CLOSE_TIMEOUT_MS = 2000;
 
+/** Bounds the JSON length of the unanswered responses, with their requests, that do not count toward `concurrency`. */
+const RESPONSE_BUDGET = 16 * 2 ** 20;
+const MIN_RESPONSE_COST = RESPONSE_BUDGET / 1024;
+
 /** Claims ranges of a feed's or service's queue, and renews each claim while its handler runs. */
 export class QueueConsumer {
   #callQueue;
@@ -23,9 +27,12 @@ export class QueueConsumer {
   #onError;
   /** @type {Map<Claim, Promise<void>>} */
   #runningHandlers = new Map();
+  /** @type {Set<Claim>} The claims that count toward `concurrency`. */
+  #slotHolders = new Set();
+  #freeResponseBudget = RESPONSE_BUDGET;
   /** @type {ReturnType<typeof setInterval> | undefined} */
   #renewalTimer;
-  #onHandlerEnded = () => {};
+  #onSlotReleased = () => {};
   #latestClaim = Promise.resolve();
   #restoreId = 0;
   #loadRestores;
@@ -87,9 +94,9 @@ export class QueueConsumer {
   async #claimUntilClosed() {
     let failureCount = 0;
     while (!this.#isClosed) {
-      const limit = this.#concurrency - this.#runningHandlers.size;
+      const limit = this.#concurrency - this.#slotHolders.size;
       if (limit === 0) {
-        await new Promise((resolve) => (this.#onHandlerEnded = () => resolve(undefined)));
+        await new Promise((resolve) => (this.#onSlotReleased = () => resolve(undefined)));
         continue;
       }
       try {
@@ -130,11 +137,12 @@ export class QueueConsumer {
 
   /** @param {Claim} claim */
   #startHandler(claim) {
+    this.#slotHolders.add(claim);
     const outcome = this.#processClaim(claim)
       .catch(this.#onError)
       .finally(() => {
         this.#runningHandlers.delete(claim);
-        this.#onHandlerEnded();
+        this.#releaseSlot(claim);
       });
     this.#runningHandlers.set(claim, outcome);
   }
@@ -147,7 +155,41 @@ export class QueueConsumer {
     /** @type {string[] | null} */
     const texts = from === to ? [] : await callQueue("read", { from, to });
     const entries = texts?.map((text) => JSON.parse(text));
-    await this.#handleClaim(callQueue, claim, entries, this.#onError);
+    const requestLength = texts?.[0]?.length ?? 0;
+    await this.#handleClaim(
+      (method, args) =>
+        method === "respond"
+          ? this.#callRespond(claim, { ...args, restoreId }, requestLength)
+          : callQueue(method, args),
+      claim,
+      entries,
+      this.#onError,
+    );
+  }
+
+  /**
+   * The reply awaits the calling object, which may be unreachable. So the claim gives up its slot if the budget allows.
+   *
+   * @param {Claim} claim
+   * @param {object} response
+   * @param {number} requestLength
+   */
+  async #callRespond(claim, response, requestLength) {
+    const cost = Math.max(MIN_RESPONSE_COST, requestLength + JSON.stringify(response).length);
+    if (cost > this.#freeResponseBudget) return this.#callQueue("respond", response);
+    this.#freeResponseBudget -= cost;
+    try {
+      const reply = this.#callQueue("respond", response);
+      this.#releaseSlot(claim);
+      return await reply;
+    } finally {
+      this.#freeResponseBudget += cost;
+    }
+  }
+
+  /** @param {Claim} claim */
+  #releaseSlot(claim) {
+    if (this.#slotHolders.delete(claim)) this.#onSlotReleased();
   }
 }
 
@@ -229,7 +271,7 @@ async function runHandler(handlers, { id, object, method, args, deadlineMs }) {
   } catch (error) {
     return {
       error:
-        error instanceof RefusedError && error.isFinal && !error.retrySafe
+        error instanceof RefusedError && error.isFinal && !error.retrySafe && error.reason !== "method_disabled"
           ? { reason: error.reason, details: error.details }
           : { message: String(error) },
     };

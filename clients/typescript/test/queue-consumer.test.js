@@ -142,6 +142,18 @@ for (const [retrySafe, isSuppliedId] of [
   });
 }
 
+test("responds with an error if a nested call has reached a disabled method", async (context) => {
+  const refusal = new RefusedError(
+    { code: "refused", detail: "disabled", reason: "method_disabled" },
+    REQUEST.id,
+    false,
+  );
+  const handleClaim = createServiceHandler({ verify: () => Promise.reject(refusal) });
+  const { calls, answerClaim } = await startConsumer(context, handleClaim);
+  await answerClaim(0, { from: 0, to: 1 });
+  assert.deepEqual(Object.keys(calls.respond[0].error), ["message"]);
+});
+
 for (const [failure, onError] of Object.entries({
   throws: () => assert.fail("defect in onError"),
   rejects: () => Promise.reject(new Error("defect in onError")),
@@ -164,7 +176,7 @@ for (const [failure, onError] of Object.entries({
   });
 }
 
-test("is expected to fail: claims while a response awaits an unreachable caller", async (context) => {
+test("claims while a response awaits an unreachable caller", async (context) => {
   const handleClaim = createServiceHandler({ verify: () => true });
   const { calls, answerClaim } = await startConsumer(context, (callQueue, ...rest) =>
     handleClaim(
@@ -177,6 +189,34 @@ test("is expected to fail: claims while a response awaits an unreachable caller"
   );
   await answerClaim(0, { from: 0, to: 1 });
   assert.equal(calls.respond.length, 1);
-  // See journal/unreachable-callers-stall-service.md.
-  assert.throws(() => assert.equal(calls.claim.length, 2), assert.AssertionError);
+  assert.equal(calls.claim.length, 2);
 });
+
+for (const [resultLength, expectedCount] of [
+  [1, 1024],
+  [1_000_000, 16],
+]) {
+  test(`exempts ${expectedCount} unanswered responses of ${resultLength} characters from concurrency`, async (context) => {
+    const queue = new EventEmitter();
+    const reply = once(queue, "answered");
+    let claimCount = 0;
+    const callQueue = async (/** @type {string} */ method) => {
+      await setImmediate();
+      if (method === "claim") return { timeMs: 0, restoreId: 0, ranges: [{ from: claimCount++, to: claimCount }] };
+      return method === "respond" ? reply : [JSON.stringify(REQUEST)];
+    };
+    const handleClaim = createServiceHandler({ verify: () => "a".repeat(resultLength) });
+    const consumer = new QueueConsumer(callQueue, handleClaim, { concurrency: 1 });
+    context.after(() => consumer.abort());
+    await consumer.start();
+    for (let index = 0; index < 4 * expectedCount + 20; index++) await setImmediate();
+    assert.equal(claimCount, expectedCount + 1);
+
+    let isClosed = false;
+    const closing = consumer.close().then(() => (isClosed = true));
+    await setImmediate();
+    assert.equal(isClosed, false);
+    queue.emit("answered");
+    await closing;
+  });
+}

@@ -107,7 +107,7 @@ final class ClaimHandlers {
                   Instant.ofEpochMilli(entry.path("deadlineMs").asLong())));
       return result == null ? Map.of() : Map.of("result", result);
     } catch (RefusedException refusal) {
-      if (!refusal.isFinalOutcome()) {
+      if (!refusal.isFinalOutcome() || "method_disabled".equals(refusal.getReason())) {
         return describeError(refusal.toString());
       }
       return Map.of(
@@ -129,7 +129,7 @@ final class ClaimHandlers {
     JsonNode entry = claim.entries().get(0);
     Map<String, Object> response = new HashMap<>(outcome);
     response.putAll(Map.of("id", entry.path("id"), "object", entry.path("object")));
-    if (!queue.endClaim(claim, "respond", response).asBoolean(true)) {
+    if (!queue.callRespond(claim, response).asBoolean(true)) {
       queue.reportError(
           new IllegalStateException(
               "no script awaited the response to %s, so it is a dead letter"

@@ -3,17 +3,21 @@ package dev.leasehold.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
+import java.math.BigDecimal;
 import java.security.SecureRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A call from its submission to its final outcome, across attempts. */
 final class PendingCall {
   private static final int MAX_ARGUMENT_BYTES = 1 << 20;
   private static final int MAX_NAME_LENGTH = 1024;
+  private static final Pattern LARGE_INTEGER = Pattern.compile("(?<![\\d.])\\d{16}");
   private static final SecureRandom RANDOM = new SecureRandom();
 
   final CompletableFuture<CallResult> outcome = new CompletableFuture<>();
@@ -102,18 +106,34 @@ final class PendingCall {
   }
 
   private String serializeArguments(Object arguments) {
-    try {
-      byte[] json = Json.MAPPER.writeValueAsBytes(arguments);
-      if (json.length > MAX_ARGUMENT_BYTES) {
-        throw createError(
-            ErrorCode.TOO_LARGE,
-            "arguments (%d bytes) exceed %d bytes".formatted(json.length, MAX_ARGUMENT_BYTES));
-      }
-      return new String(json, UTF_8);
-    } catch (JsonProcessingException e) {
-      throw new IllegalArgumentException(
-          "arguments cannot be serialized as JSON: " + e.getOriginalMessage(), e);
+    byte[] json = Json.serializeArguments(arguments);
+    if (json.length > MAX_ARGUMENT_BYTES) {
+      throw createError(
+          ErrorCode.TOO_LARGE,
+          "arguments (%d bytes) exceed %d bytes".formatted(json.length, MAX_ARGUMENT_BYTES));
     }
+    String text = new String(json, UTF_8);
+    if (LARGE_INTEGER.matcher(text).find()) {
+      try {
+        requireExactIntegers(Json.parseText(text));
+      } catch (JsonProcessingException e) {
+        throw createError(
+            ErrorCode.INVALID_REQUEST, "arguments are not valid JSON: " + e.getOriginalMessage());
+      }
+    }
+    return text;
+  }
+
+  /** The server cannot tell some of these integers from a double as JavaScript prints it. */
+  private void requireExactIntegers(JsonNode value) {
+    if (value.isIntegralNumber()
+        && Double.isFinite(value.doubleValue())
+        && new BigDecimal(value.doubleValue()).compareTo(value.decimalValue()) != 0) {
+      throw createError(
+          ErrorCode.INVALID_REQUEST,
+          "the integer " + value + " would be rounded to a double; send it as a string");
+    }
+    value.forEach(this::requireExactIntegers);
   }
 
   private LeaseholdException createError(ErrorCode code, String message) {

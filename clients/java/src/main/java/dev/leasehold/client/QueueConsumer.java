@@ -1,6 +1,9 @@
 package dev.leasehold.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -31,6 +34,11 @@ public final class QueueConsumer implements AutoCloseable {
   private static final Executor RENEWAL_DELAY =
       CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS, Threads.INTERNAL_TASKS);
 
+  /** Bounds the JSON length of the unanswered responses, with their requests, without a slot. */
+  private static final int RESPONSE_BUDGET = 16 << 20;
+
+  private static final int MIN_RESPONSE_COST = RESPONSE_BUDGET / 1024;
+
   /**
    * A claimed range. An empty one reports a restore.
    *
@@ -57,6 +65,11 @@ public final class QueueConsumer implements AutoCloseable {
   private final Consumer<Exception> onError;
   private final Supplier<List<RestoreHandler.Restore>> restoreLoader;
   private final Set<ClaimKey> runningClaims = ConcurrentHashMap.newKeySet();
+
+  /** The running claims that count toward the concurrency. */
+  private final Set<ClaimKey> slotHolders = ConcurrentHashMap.newKeySet();
+
+  private final Semaphore freeResponseBudget = new Semaphore(RESPONSE_BUDGET);
 
   /** Held from the start of a claim until its ranges are running or released. */
   private final ReentrantLock claimLock = new ReentrantLock();
@@ -127,16 +140,49 @@ public final class QueueConsumer implements AutoCloseable {
   }
 
   /** Calls {@code method} with {@code arguments} and the members that identify {@code claim}. */
-  JsonNode endClaim(Claim claim, String method, Map<String, ?> arguments) {
+  void endClaim(Claim claim, String method, Map<String, ?> arguments) {
+    callQueue(method, addClaimMembers(claim, arguments));
+  }
+
+  /**
+   * Like {@link #endClaim}. The reply awaits the calling object, which may be unreachable, so
+   * {@code claim} gives up its slot if the budget allows.
+   */
+  JsonNode callRespond(Claim claim, Map<String, ?> response) {
+    String json =
+        new String(Json.serializeArguments(addGroup(addClaimMembers(claim, response))), UTF_8);
+    int cost = Math.max(MIN_RESPONSE_COST, json.length() + claim.entries().toString().length());
+    boolean isInBudget = freeResponseBudget.tryAcquire(cost);
+    try {
+      if (isInBudget) {
+        releaseSlot(new ClaimKey(claim.restoreId(), claim.from()));
+      }
+      return client.call(objectId, "respond", new RawValue(json)).result();
+    } finally {
+      freeResponseBudget.release(isInBudget ? cost : 0);
+    }
+  }
+
+  private void releaseSlot(ClaimKey key) {
+    if (slotHolders.remove(key)) {
+      freeSlots.release();
+    }
+  }
+
+  private static Map<String, ?> addClaimMembers(Claim claim, Map<String, ?> arguments) {
     Map<String, Object> members = new HashMap<>(arguments);
     members.putAll(Map.of("restoreId", claim.restoreId(), "from", claim.from(), "to", claim.to()));
-    return callQueue(method, members);
+    return members;
+  }
+
+  private Map<String, ?> addGroup(Map<String, ?> arguments) {
+    Map<String, Object> members = new HashMap<>(arguments);
+    members.put("group", group);
+    return members;
   }
 
   private JsonNode callQueue(String method, Map<String, ?> arguments) {
-    Map<String, Object> members = new HashMap<>(arguments);
-    members.put("group", group);
-    return client.call(objectId, method, members).result();
+    return client.call(objectId, method, addGroup(arguments)).result();
   }
 
   private boolean isOpen() {
@@ -196,6 +242,7 @@ public final class QueueConsumer implements AutoCloseable {
       return;
     }
     freeSlots.acquireUninterruptibly();
+    slotHolders.add(key);
     runInBackground(
         () -> {
           try {
@@ -204,8 +251,10 @@ public final class QueueConsumer implements AutoCloseable {
                 this,
                 new Claim(key.restoreId(), key.from(), to, serverTimeMillis, sentNanos, entries));
           } finally {
+            boolean hasSlot = slotHolders.remove(key);
+            // From here on, the same range can be claimed again.
             runningClaims.remove(key);
-            freeSlots.release();
+            freeSlots.release(hasSlot ? 1 : 0);
           }
         });
   }

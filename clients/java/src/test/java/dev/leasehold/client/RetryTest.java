@@ -61,6 +61,8 @@ class RetryTest {
   private final BlockingQueue<String> queueMethods = new LinkedBlockingQueue<>();
   private final Map<String, JsonNode> lastArguments = new ConcurrentHashMap<>();
   private volatile long deadlineMillis = 100;
+  private volatile boolean isCallerUnreachable;
+  private final AtomicInteger claimOffset = new AtomicInteger();
   private volatile boolean changesSubject;
   private volatile long monotonicMillis;
   private volatile long sleptMillis;
@@ -126,6 +128,20 @@ class RetryTest {
   }
 
   @Test
+  void claimsWhileResponseAwaitsUnreachableCaller() throws Exception {
+    deadlineMillis = 60_000;
+    isCallerUnreachable = true;
+    // An iterator can be serialized only once.
+    client.serveRequests("payments", Map.of("verify", request -> List.of("é😀").iterator()), 1);
+    for (int index = 0; index < 3; index++) {
+      assertThat(queueMethods.poll(5, TimeUnit.SECONDS)).isEqualTo("respond");
+    }
+    assertThat(lastArguments)
+        .hasEntrySatisfying(
+            "respond", arguments -> assertThat(arguments.path("result")).hasToString("[\"é😀\"]"));
+  }
+
+  @Test
   void respondsIfHandlerThrowsAnError() throws Exception {
     deadlineMillis = 60_000;
     client.serveRequests(
@@ -140,13 +156,15 @@ class RetryTest {
 
   @ParameterizedTest
   @CsvSource({
-    "false, true, reason",
-    "true, true, message",
-    "false, false, reason",
-    "true, false, message"
+    "no, false, true, reason",
+    "no, true, true, message",
+    "no, false, false, reason",
+    "no, true, false, message",
+    "method_disabled, false, false, message"
   })
   void respondsWithNestedRefusalOnlyIfItIsFinal(
-      boolean isRetrySafe, boolean isSuppliedId, String expectedMember) throws Exception {
+      String reason, boolean isRetrySafe, boolean isSuppliedId, String expectedMember)
+      throws Exception {
     deadlineMillis = 60_000;
     client.serveRequests(
         "payments",
@@ -154,7 +172,7 @@ class RetryTest {
             "verify",
             request -> {
               throw new RefusedException(
-                  "no", "call-1", "no", NullNode.instance, isRetrySafe, isSuppliedId);
+                  "no", "call-1", reason, NullNode.instance, isRetrySafe, isSuppliedId);
             }));
     assertThat(queueMethods.poll(10, TimeUnit.SECONDS)).isEqualTo("respond");
     assertThat(lastArguments)
@@ -165,13 +183,29 @@ class RetryTest {
 
   @ParameterizedTest
   @CsvSource({
-    "9007199254740993.00, 9007199254740993",
-    "9.007199254740993E+16, 90071992547409930",
+    "9007199254740994.00, 9007199254740994",
+    "9.007199254740992E+16, 90071992547409920",
     "1.50, 1.5"
   })
   void sendsIntegralDecimalAsInteger(BigDecimal argument, String expectedJson) {
     client.call("orc/1", "hit", argument);
     assertThat(lastArguments.get("hit")).hasToString(expectedJson);
+  }
+
+  @Test
+  void refusesIntegerThatDoubleCannotHold() {
+    for (Object argument :
+        List.of(
+            76561197960287900L,
+            Map.of("ids", new long[] {1, -76561197960287900L}),
+            new BigDecimal("9007199254740993.00"))) {
+      assertThatThrownBy(() -> client.call("orc/1", "hit", argument))
+          .isInstanceOfSatisfying(
+              LeaseholdException.class,
+              error -> assertThat(error.getCode()).isEqualTo(ErrorCode.INVALID_REQUEST));
+    }
+    client.call("orc/1", "hit", List.of(76561197960287904L, "76561197960287900", 1e17, 0.1 + 0.2));
+    assertThat(callIds).hasSize(1);
   }
 
   @Test
@@ -328,6 +362,18 @@ class RetryTest {
     assertThat(callIds).isEmpty();
     CallResult fraction = new CallResult(Json.MAPPER.valueToTree(2.5), 1);
     assertThatThrownBy(() -> fraction.convertTo(Integer.class))
+        .isInstanceOf(IllegalArgumentException.class);
+  }
+
+  @Test
+  void convertsExactIntegerAboveSafeRangeToLong() throws IOException {
+    long id = 175_928_847_299_117_056L;
+    // The server writes such a number with an exponent.
+    CallResult ids = new CallResult(Json.parseText("[1.7592884729911706E17, -1.0E18]"), 1);
+    assertThat(ids.convertTo(long[].class)).containsExactly(id, -1_000_000_000_000_000_000L);
+    assertThat(ids.convertTo(double[].class)).containsExactly((double) id, -1e18);
+    CallResult tooLarge = new CallResult(Json.parseText("9.223372036854776E18"), 1);
+    assertThatThrownBy(() -> tooLarge.convertTo(Long.class))
         .isInstanceOf(IllegalArgumentException.class);
   }
 
@@ -493,14 +539,17 @@ class RetryTest {
               .put("timeMs", 0)
               .putArray("ranges")
               .addObject()
-              .put("from", 0)
-              .put("to", 1);
+              .put("from", isCallerUnreachable ? claimOffset.incrementAndGet() : 0)
+              .put("to", claimOffset.get() + 1);
       case "read" ->
           response
               .putArray("result")
               .add("{\"method\":\"verify\",\"deadlineMs\":" + deadlineMillis + "}");
       case "renew" -> {}
       default -> queueMethods.add(method);
+    }
+    if (isCallerUnreachable && method.equals("respond")) {
+      return;
     }
     context
         .executor()
