@@ -30,3 +30,8 @@ reach their 10 s timeout were sent before it too. Latency fell to 0.1 s within 2
 not the migration; no profile confirms it. In `GuaranteesClusterTest`, with the cache, the scenario passed.
 
 A whole run of d6408e9 in a clean clone took 23 min 13 s on 2 cores, with dependencies already cached.
+
+## JVM options of the tests in 0.4.0
+
+CI had reached 41 minutes. The simulator's four longest classes ran once with each setting, on two pinned cores: 176 s as before, 278 s with C2, 190 s with C2 at higher thresholds,
+and 142 s with an initial heap of 1 GiB in huge pages. The last was kept.

@@ -18,7 +18,8 @@ ends at n, both worlds issue n + 1, and their subscribers then send identical re
 
 | Option | Why not |
 |---|---|
-| Raise the numbers at every import, as a restore does | Every subscriber gets a gap, also after the documented move, in which the old world has stopped |
+| Raise the numbers at every import, as a restore does | Built, as one line in `ControlState.recordImport`. The subscriber of the old world's later event got its gap, but so did one at the exported event: `subscriberResumesFromTheExportedEventWithoutGap` failed. An import would no longer keep the event numbers, also in the documented move, in which the old world has stopped. By reading, every imported world's new versions would be near 2e15 |
+| Raise them, but give no gap to a subscriber at exactly n | The skipped numbers would reach it neither as events nor in a gap |
 | Raise the old world's numbers at every export | An export would change the world that it reads, and give its subscribers a gap |
 | Send a world's identity with each position | `Last-Event-ID` is documented as a number, and applications store only that |
 

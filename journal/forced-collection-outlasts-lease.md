@@ -17,7 +17,10 @@ worker kept its registration, but a leader waits only 1 s for one of several.
 **Fix.** Before each forced collection, a renewal announces a pause of 1 s per GiB of heap. The leader adds that, up to 6 s, to the silence that it
 tolerates, until the next renewal. The lease itself lapses as before, so fencing is unchanged.
 
+On two workers with 6 GiB and three collector threads each, twelve forced collections then took 2.1 to 3.5 s, and no registration expired.
+
 **Cost.** The worker's objects still wait for the collection, and for the leaders' answers for up to 10 ms per GiB. If its machine fails in the pause, they fail over up to
 6 s later; a killed process is noticed as early as before. A leader that is elected in the pause does not know of it. Collections that the JVM begins are not announced.
 
 **Tests.** `RenewalTest` in the simulator, and `ForcedCollectionTest`, which required no full collection and now requires that each is announced.
+`WorkerNodeTest` checks that a worker registers for the announcements.

@@ -6,7 +6,7 @@
 
 **Cause.** A consumer could not create the feed, because `import` would then refuse an export with that topic. So its group was recorded nowhere.
 
-**Fix.** A consumer creates the feed, which has the status flag `UNUSED_FEED` until its first entry or restore. An import treats such a feed like an
+**Fix.** A consumer creates the feed, which has the status flag `UNUSED_FEED` until its first entry. An import treats such a feed like an
 absent object: it holds its inputs while it checks the file, and reserving the ID makes it absent. A feed that has reported a restore stays, because its
 consumers have deleted their rows. An unused feed does not count toward `maxQueueCount`, so a consumer's topic names fail no script.
 

@@ -24,19 +24,34 @@ Models that read or tested the code reported these suspicions. A lead that prove
 | After a recovery, a renewal keeps a session whose `close` is lost | The session ended after five outages of 8 to 61 s in the simulator |
 | Concurrent `node replace` commands hang | Seen once on a stalled machine; twelve further rounds finished |
 | A chain of sends left no dead letter within 120 s | It had reached only 30,893 of its 50,000 hops |
+| A deferred rerun fails a running exchange of its handler, if a lock delays the rerun | No exchange failed in 200 simulated runs with 266 locks. By reading, a locked object resumes no handler |
+| An import in parts puts all timers into one part | Every later snapshot writes them in one record too, and the check refuses timers above the store's limit |
+| A replay with the other compiler setting diverges after [a withheld change](change-after-join-withheld.md) | It does not in `RefundTest`; the comparison's result is logged |
+| Java ignores `after` in the response to a resumed subscription | By reading, it differs only if a gap follows, which sets the position |
 
 ## From reading or seen once, not settled
 
-- `AppendRegulator` allows 64 MiB per group, whatever the heap.
-- After `node recover`, a decided exchange whose acknowledgement is lost stays open at its initiator. It reserves nothing.
-- `import --dry-run` does not apply the store's size limit. An import in parts puts all timers into one part.
-- Two concurrent `node remove` commands each count the other's node as remaining.
-- After a restore or an import, a topic that is only consumed counts toward `maxQueueCount`.
-- A deferred rerun may fail a running exchange of its handler, if a lock delays the rerun.
-- If a cleanup continues in the failed turn's millisecond, a refund above `Date.now()` may pass as a deadline. `Cleanup.isUnconditionalSource` accepts `delete state.debts[key]`.
-- [A change after a join](change-after-join-withheld.md) is withheld in compiled code and saved in interpreted code. A replay with the other setting may diverge.
-- An error that is handled inside another cleanup got a needless dead letter. A `finally` with over 1,000 calls made a handled error count as unhandled.
-- On a saturated machine, a shard stalled for 72 s after a store's clock stepped back, and heartbeats were missed for two minutes.
+- By reading, a refund to a number above `Date.now()` passes as a deadline if it equals the milliseconds since the failed turn.
+- An error that is handled inside another cleanup got a needless dead letter. `recoverInsideFinally` and `recoverInsideCatch` of `RefundTest`, whose handlers succeed, get none; a later failure was not tried.
+- On a saturated machine, a shard stalled for 72 s after a store's clock stepped back. That fits [a corrected bug](clock-step-delays-raft-timer.md), but was not reproduced.
+- Two concurrent `node remove` commands can both pass if the control group's leader changes between them.
+- A migration that enlarges an object while its worker is at the growth limit may fail, and block the object as a defective release does.
+- `Array.fromAsync` is missing, and `push` through a `Proxy` of a state array fails the turn.
 - In two of five runs with five replicas and partitions, a check that lists and cancels a handler never ended. By reading, it ignored the row with `error` that an unreachable object gets. Two runs of a corrected check ended, but met no such row.
-- With two hooks pending, a `ctx.create` waits, so an exchange that names the new object and does not await its creation may overtake it.
-- A leader that started after the replica with the smallest heap stopped has a higher turn limit than that replica can take.
+- A gateway object's `expire` detaches all its connections in one turn. 18,000 passed. An equivalent script with 65,536 answered in 1 s.
+- A replica move can lower the turn limit below a migration that `deploy` has accepted.
+- An exchange may overtake the creation of a holder that it pins later, and a session may outlast 10 s while its expiry is queued.
+- A job that cannot be stopped counts in the mean of `LateChains`, so it may exempt small commands that overload the executor. One run was inconclusive.
+- A jump of `advanceTime` moves only the wall clock. Once, an overrun budget did not refill in it, and an idle object stayed active.
+- Once, a service's response failed with `script_error` for a key with an unpaired surrogate or 50,000 characters, and for 64 levels, although a request may have them.
+- By reading, a session ends if its player reconnects during a quarantine, or while the shard's stored messages are over their limit.
+- By reading, an overdue service timeout can run before a response that was saved in time, after a failover.
+- By reading, no library repeats an `unsubscribe` that got `unavailable`; `await consumer.close()` in its own handler waits for itself; and Java's escapes make 350 KiB of emoji `too_large`.
+- By reading, a deployment that raises a `stateVersion` decodes a large quarantined object's log outside the memory budget. An unrelated deployment that did so ended small workers.
+- By reading, the checks of a deployment overlook a destroyed item whose migration has failed, and an undecided creation. `rollback` to a rolled-back release runs no check of a `stateVersion` that was defined again.
+- By reading, an export drops a timer's player. Once, it turned a state of `undefined` into `null`.
+- Once, during a partition on heaps of 320 MiB, two handlers failed at the read limit of a 16th of the heap.
+- A dead letter may still omit a refund by a message whose arguments are `{}`. `/v1/admin/dead-letters` returned 25 letters per page with a higher `limit`.
+- By reading, `promote` of a lost canary's copy lacks the refusal that `rollback` has, and an edit to a lower `stateVersion` can reach the newer scripts while its migration waits.
+- By reading, a replaced machine that boots while its replacement is paused takes the name, which counts as a restart of that node.
+- By reading, the first of two overlapping `advanceTime` calls that skip ticks resumes them for the other.

@@ -14,4 +14,9 @@ Freeing the log during the replay was rejected, because a replay that diverges b
 **Open.** With a limit of 96%, a load that needs 90% succeeded in an otherwise idle JVM, and the guard still ended repeated loads in time. That was not kept:
 each other executor's turn may allocate a 16th of a nearly full heap, so one correct turn could then end the worker. No limit helps a load above 100%.
 
-**Tests.** `LogLoadMemoryTest` and `MemoryLeakTest`. `guardAdmitsLoadThatNeedsNineTenthsOfTheHeap` is expected to fail.
+**The callers' error.** In the simulator, calls to such an object timed out, mostly with "the call may have been executed". A worker that has been declining an object for 5 s now
+fails its waiting calls with `unavailable` and a message that names the heap. The first decline still fails none, because another worker may have room.
+A call that times out before the second decline, which took up to 12 s, still gets the general error.
+A model reviewing this found that a decline counted for 60 s even after a successful load, so the next one failed calls at once. A successful load now clears it.
+
+**Tests.** `LogLoadMemoryTest`, `MemoryLeakTest` and `WorkerMemoryTest`. `guardAdmitsLoadThatNeedsNineTenthsOfTheHeap` is expected to fail.

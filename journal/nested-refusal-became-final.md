@@ -8,7 +8,8 @@ With a generated ID, an operator's `method_disabled` still became `refused`, at 
 **Cause.** Both libraries tested only the class of the error.
 
 **Fix.** A refusal with `retrySafe`, which no game rule has decided, becomes `script_error`, like any other exception.
+So does `method_disabled`: a model testing this fix found that it has no `retrySafe` if a deeper call meets the disabled method, which lost a purchase of the recipe.
 
-**Cost.** None.
+**Cost.** A service cannot refuse with that reason itself.
 
 **Test.** `queue-consumer.test.js` and `RetryTest.respondsWithNestedRefusalOnlyIfItIsFinal`.

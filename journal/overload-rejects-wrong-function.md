@@ -8,7 +8,7 @@
 
 **Fix.** From its first late call on, a function is also charged with the turns that descend from it on the same executor.
 
-**Limit.** Chains that begin on other executors are not compared. If they overload this one, its own late calls [can still fail](overload-by-remote-chains.md).
+**Limit.** Chains that begin on other executors are [stopped separately](overload-by-remote-chains.md).
 
 **Cost.** One map lookup per nested turn while calls are late.
 

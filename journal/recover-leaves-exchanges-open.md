@@ -13,13 +13,15 @@ with the same sequence number. Nothing ended a reservation or lock whose initiat
 - Sequence numbers continue at that offset, and undecided exchanges restart under a skipped attempt number. Stale answers are ignored.
 - A participant asks the initiator about each reservation, also one that arrives late. The answer ends it, or repeats a lost settlement.
 - An initiator asks again for the result of a creation.
+- An initiator asks every participant of a decided exchange to acknowledge again. From then on it tracks who has answered, because an acknowledgement can arrive twice.
+  A participant that has still to settle answers when it does. Without this, the simulator left handlers waiting forever for a lost acknowledgement.
 - A giver that has lost its reservation gives only what it still has.
 
 Each answer follows its sender's earlier steps, so it changes nothing after a restore. Aborting the open exchanges was rejected, because it would fail
 handlers that have lost nothing.
 
-**Cost.** One change and three messages are new in format 4. After a restore or recovery, exchange IDs end in 16 digits.
+**Cost.** Three changes and four messages are new in format 4. After a restore or recovery, exchange IDs end in 16 digits.
 
-**Limit.** A decided exchange whose acknowledgement is lost stays open at its initiator, like a call whose response is lost. It reserves nothing.
+**Limit.** A participant that has lost both its reservation and its settlement cannot be told from one that has settled. The exchange resolves without its share, which is part of the accepted loss.
 
 **Test.** `RecoveredExchangeTest`.

@@ -45,9 +45,11 @@ are identical until the turn is saved, and need opposite decisions; the first th
 The check cannot tell another branch's next `await` from one after the join. `await Promise.allSettled([loot(), awaitTwice()]); refuse()` therefore keeps the credit, with a dead letter; 0.3.0 undid it.
 Running on to the failure undid it, but caused the silent loss above. `RecoveryOracleTest` accepts a dead letter for these programs, and requires the credit if the handler awaits after the join.
 
-Undone changes are not listed if the handler recovers and then fails without having begun to wait in the turn that ended its cleanups, as when it only waits for an earlier branch or its next call is withheld.
-That failure looks like the one which the check has predicted.
+Undone changes are not listed if the handler recovers and then fails in the turn that ended its cleanups, as when its next call is withheld.
+That failure looks like the one which the check has predicted. A failure [after a wait for an earlier branch](recovery-before-earlier-operation.md) is reported.
+
+That dead letter was missing if [the other branch began to wait in the turn that ended the cleanups](other-branch-passed-as-recovery.md).
 
 **Tests.** `RefundTest`: the cases from `recoverWithResponseAsId` to `emitInvalidValueInCatch`, `keepsChangesOfHandledErrorBesideOtherBranch`, `refundUnlessNumericKey`, `reportsOutcomeThatContradictsRecoveryCheck`,
-and the expected failures `keepsChangesIfRecoveryDependsOnValueOfResponse`, `undoesChangesIfHandlerRefusesAfterSettlingOtherBranch`, `reportsUndoneChangesIfHandlerFailsAfterEarlierBranch`,
+and the expected failures `keepsChangesIfRecoveryDependsOnValueOfResponse`, `undoesChangesIfHandlerRefusesAfterSettlingOtherBranch`,
 `reportsNoHandledErrorBesideOtherBranch` and `undoesChangesIfFailureDependsOnValueOfResponse`.

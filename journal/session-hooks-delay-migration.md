@@ -1,16 +1,17 @@
-# Overlapping session hooks delay a migration
+# Overlapping session hooks delayed a migration
 
 **Found by** a model testing clients, by reading. The simulator reproduced it.
 
-**Symptom.** One player's sessions ended every 2 s, and `onDisconnect` left work suspended for 5 s. The object did not migrate while that went on. `onConnect` has the same effect.
+**Symptom.** One player's sessions ended every 2 s, and `onDisconnect` left work suspended for 5 s. The object did not migrate while that went on. `onConnect` had the same effect.
 
 **Cause.** A waiting migration holds back functions by name. It compared the names of the session's timer and of the request that attaches a connection, not those of the hooks.
 
-**Fix.** A session's timer counts as `onDisconnect`.
+**Fix.** A session's timer counts as `onDisconnect`. While `onConnect` is held, a new session is refused, and its gateway retries as it does for a running hook.
+Holding the request would also have held the resumptions that follow it from the same gateway, and ended their sessions.
 
-**Open.** `onConnect` is not held, and no fix was built. Holding the request would also hold the resumptions that follow it from the same gateway, for up to twice the migration's wait,
-so their sessions would end. The object keeps working on its old release, and migrates once the runs no longer overlap.
+**Limit.** New sessions are refused for at most 8 s of a hold, so overlapping runs of `onConnect` that last longer still delay the migration. A migration needs a moment
+without suspended handlers, and a session's requests need its `onConnect`. The only alternative is therefore to lock the player out for as long as a run lasts.
 
-**Cost.** Such a migration delays `onDisconnect`, like any other function.
+**Cost.** Such a migration delays `onDisconnect` like any other function, and a new session by up to 9 s.
 
-**Tests.** `SessionReleaseTest.migratesAlthoughRunsOfOnDisconnectOverlap`. Its counterpart for `onConnect` is expected to fail.
+**Tests.** `SessionReleaseTest.migratesAlthoughRunsOfOnDisconnectOverlap`, its counterpart for `onConnect`, and `admitsNewSessionsAlthoughLongRunsOfOnConnectDelayMigration`.

@@ -8,8 +8,8 @@
 Conversely, a replica with a smaller heap that joined later did not lower it.
 
 **Fix.** The leader computes the limit periodically, and sends each executor a change. A review found that this raised the limit whenever the replica with
-the smallest heap was stopped, so a node now remembers the last size that it has seen of each voter.
+the smallest heap was stopped, so [a stopped voter counts too](turn-limit-ignores-stopped-replica.md).
 
 **Cost.** One more message type. The limit is still lower while a group has the extra replica.
 
-**Test.** `OutputBudgetTest.turnLimitFollowsTheReplicasWithoutAnElection` and `PeerHeapsTest`.
+**Test.** `OutputBudgetTest.turnLimitFollowsTheReplicasWithoutAnElection`.

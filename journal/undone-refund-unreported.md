@@ -23,3 +23,6 @@ Knowing that the callee has changed its state would not help: `await reserve(); 
 The first version also compared array lengths. A load of correct programs then got dead letters, so an undone `push` is no longer reported; see `refuseAfterReplacingElement`.
 The same load later got one such letter in 3,555 handlers, for a number that a failed turn had increased by 0.5. `x = 0.5; await y; x = 1; refuse()` with an initial 1 makes the same writes as a payment and its refund,
 so removing that letter would make the lost refund silent. See the expected failure `reportsNoUndoneAssignmentOfEarlierValue`.
+
+A later run of 3,044 handlers without kills got two such letters, for `+= 1` and `+= 1.5`. The load adds only 0.5 or 1, so by reading the second is an assignment or a swap that restores an earlier value.
+Ignoring assignments would silence `const before = gold; gold -= 30; await x; gold = before; refuse()`, which is a real refund.

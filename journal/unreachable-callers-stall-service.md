@@ -1,12 +1,15 @@
-# Responses to unreachable callers stall a service
+# Responses to unreachable callers stalled a service
 
-**Found by** a model testing clients, by reading. A unit test of the JavaScript library reproduced it.
+**Found by** a model testing clients, by reading. Unit tests of the JavaScript and Java libraries reproduced it.
 
-**Symptom.** While `concurrency` responses wait for callers whose shard or executor is unavailable, the process claims no request of any other caller.
+**Symptom.** While `concurrency` responses waited for callers whose shard or executor was unavailable, the process claimed no request of any other caller.
 
-**Cause.** `respond` returns whether a handler was waiting, so it awaits the calling object. The libraries count a request toward `concurrency` until then.
+**Cause.** `respond` returns whether a handler was waiting, so it awaits the calling object. The libraries counted a request toward `concurrency` until then,
+which was also the only bound on a process's unanswered responses.
 
-**Fix.** None was built. Ending the count when the handler returns would also remove the only bound on a process's unanswered responses, of up to 1 MiB each.
-A fix needs a second bound, or a `respond` that replies before the caller does and reports dead letters in another way.
+**Fix.** A request stops counting when its response is sent. Unanswered responses have their own bound: 1,024, or 16 MiB of JSON with their requests. Beyond it they count as before.
+Their claims are still renewed, and `close()` still waits for them. A `respond` that replies before the caller does could not report a dead letter to `onError`.
 
-**Test.** The last one of `queue-consumer.test.js` is expected to fail.
+**Cost.** A process can hold that much more, and in Java a thread for each such response. It serializes each response or request once more.
+
+**Tests.** The last three of `queue-consumer.test.js`; `RetryTest.claimsWhileResponseAwaitsUnreachableCaller`.
