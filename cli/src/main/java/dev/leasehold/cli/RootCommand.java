@@ -7,7 +7,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "leasehold",
     description = "Runs the scripted objects of a persistent world.",
-    version = "leasehold 0.4.0",
+    version = "leasehold 0.5.0",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     sortOptions = false,
