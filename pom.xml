@@ -249,8 +249,8 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <!-- No JVM of a test runs long enough to repay C2's compilations; see journal/cold-cluster-on-two-cores.md. -->
-          <!-- Huge pages, which only Linux has, shorten the simulator's tests; see journal/ci-duration.md. -->
+          <!-- No JVM of a test runs long enough to repay C2's compilations; see journal/measurements/0.1.0/cold-cluster-on-two-cores.md. -->
+          <!-- Huge pages, which only Linux has, shorten the simulator's tests; see journal/measurements/0.2.0/ci-duration.md. -->
           <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=240m -XX:+UseSerialGC -Xms1g -XX:+IgnoreUnrecognizedVMOptions -XX:+UseTransparentHugePages</argLine>
           <environmentVariables>
             <LEASEHOLD_STORE_JAVA_OPTIONS>-XX:TieredStopAtLevel=1</LEASEHOLD_STORE_JAVA_OPTIONS>

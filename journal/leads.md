@@ -6,12 +6,12 @@ Models that read or tested the code reported these suspicions. A lead that prove
 
 | Lead | Attempt |
 |---|---|
-| No leader after `node recover` | Its logs were compared with SOFAJRaft's source. That found [another bug](pre-vote-of-unlisted-voter.md), probably not that run's cause |
+| No leader after `node recover` | Its logs were compared with SOFAJRaft's source. That found [another bug](bugs/0.4.0/store.md#a-lagging-replica-refused-every-pre-vote-of-a-newer-voter), probably not that run's cause |
 | A record or answers over 160 MiB | By reading, snapshot chunks and answers are split, and a turn adds up to 144 MiB |
 | Timers and ledger changes under a sleeping handler; answers to a paused gateway | Bounded; `SuspendedHandlerLogTest`, `LinkWriterTest` |
 | A removed member keeps its admission | By reading, `canSubscribe` refuses each resume, as documented |
 | `chaos --seed 7100 --shards 1`; `hot-swap` without the start-up cache | Three runs and one run passed on 32 cores |
-| 15,000 violations with seed 15107 | Not run again; [a step of the clock](cluster-sizes.md) gives that count |
+| 15,000 violations with seed 15107 | Not run again; [a step of the clock](measurements/0.1.0/cluster-sizes.md) gives that count |
 | Ambiguous keys of 0.1.0 | On real processes they were repaired or quarantined, as documented |
 | Bounds of dead letters and feeds | On real processes, sources stopped at 2.03 GiB, and publishers on a nearly full disk at 1.05 GiB. The 16 GiB bound was not reached |
 | Limits through backup, export and import | 96 MiB of text, 128 levels, 1,000,000 items and 124 MiB of handlers passed. Not tried: 10,000 legs, 200,000 steps, a million long IDs |
@@ -26,14 +26,14 @@ Models that read or tested the code reported these suspicions. A lead that prove
 | A chain of sends left no dead letter within 120 s | It had reached only 30,893 of its 50,000 hops |
 | A deferred rerun fails a running exchange of its handler, if a lock delays the rerun | No exchange failed in 200 simulated runs with 266 locks. By reading, a locked object resumes no handler |
 | An import in parts puts all timers into one part | Every later snapshot writes them in one record too, and the check refuses timers above the store's limit |
-| A replay with the other compiler setting diverges after [a withheld change](change-after-join-withheld.md) | It does not in `RefundTest`; the comparison's result is logged |
+| A replay with the other compiler setting diverges after [a withheld change](bugs/0.4.0/failed-turns.md#a-change-after-a-join-with-a-refused-branch-is-withheld) | It does not in `RefundTest`; the comparison's result is logged |
 | Java ignores `after` in the response to a resumed subscription | By reading, it differs only if a gap follows, which sets the position |
 
 ## From reading or seen once, not settled
 
 - By reading, a refund to a number above `Date.now()` passes as a deadline if it equals the milliseconds since the failed turn.
 - An error that is handled inside another cleanup got a needless dead letter. `recoverInsideFinally` and `recoverInsideCatch` of `RefundTest`, whose handlers succeed, get none; a later failure was not tried.
-- On a saturated machine, a shard stalled for 72 s after a store's clock stepped back. That fits [a corrected bug](clock-step-delays-raft-timer.md), but was not reproduced.
+- On a saturated machine, a shard stalled for 72 s after a store's clock stepped back. That fits [a corrected bug](bugs/0.5.0/after-0.4.0.md#a-backward-step-of-the-clock-postponed-replication), but was not reproduced.
 - Two concurrent `node remove` commands can both pass if the control group's leader changes between them.
 - A migration that enlarges an object while its worker is at the growth limit may fail, and block the object as a defective release does.
 - `Array.fromAsync` is missing, and `push` through a `Proxy` of a state array fails the turn.

@@ -2,7 +2,7 @@ import java.lang.management.ManagementFactory;
 
 /**
  * Compares ways of preparing and sharing log files. Run it with {@code java LogSyncBenchmark.java
- * DIRECTORY}; it is independent of the project's code. Results: journal/store-commit-cost.md.
+ * DIRECTORY}; it is independent of the project's code. Results: journal/decisions/store/store-commit-cost.md.
  */
 static final int FILE_BYTES = 16 << 20;
 

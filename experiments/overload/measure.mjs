@@ -1,4 +1,4 @@
-// Open-loop overload of one local worker. See journal/overload.md.
+// Open-loop overload of one local worker. See journal/decisions/execution/overload.md.
 // Usage: node --experimental-websocket measure.mjs WORKER_URL TOKEN_FILE [BURST_SECONDS | stall]...
 import { readFileSync } from "node:fs";
 import { connect } from "node:net";

@@ -1,4 +1,4 @@
-// Open-loop clients that resend each unanswered call every second. See journal/gateway-admission.md.
+// Open-loop clients that resend each unanswered call every second. See journal/decisions/gateway/gateway-admission.md.
 // Usage: node resend.mjs WORKER_URL TOKEN_FILE LOOP_COUNT LOAD_FACTOR:SECONDS...
 import { randomUUID } from "node:crypto";
 import { once } from "node:events";

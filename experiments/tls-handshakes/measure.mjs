@@ -1,4 +1,4 @@
-// The latency of pings on one connection while many others connect. See journal/gateway-tls.md.
+// The latency of pings on one connection while many others connect. See journal/decisions/gateway/gateway-tls.md.
 // Usage: NODE_EXTRA_CA_CERTS=ca.pem node measure.mjs WORKER_URL TOKEN_FILE CONNECTION_COUNT
 import { fork } from "node:child_process";
 import { once } from "node:events";

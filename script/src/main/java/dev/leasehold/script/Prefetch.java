@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Java has no prefetch instruction, so they read fields and return a meaningless sum, which the
  * caller must store. The processor overlaps the cache misses of a loop's iterations only if the
  * body is short, and has no unpredictable branch on a value that is still being loaded. So each
- * method has several loops that must not be merged. See journal/executor-cost.md.
+ * method has several loops that must not be merged. See
+ * journal/decisions/execution/executor-cost.md.
  */
 public final class Prefetch {
   private Prefetch() {}

@@ -9,7 +9,8 @@ import java.util.List;
 
 /**
  * Chooses the JVM options of nodes that share one machine. By default every JVM sizes its heap,
- * collector and compiler threads as if it were alone. See journal/local-cluster-jvm-options.md.
+ * collector and compiler threads as if it were alone. See
+ * journal/decisions/operations/local-cluster-jvm-options.md.
  */
 public record JvmOptions(int coreCount, long memoryMebibytes) {
   /** With fewer cores, a fixed division leaves too many of them unused. */
@@ -76,7 +77,7 @@ public record JvmOptions(int coreCount, long memoryMebibytes) {
     }
     if (role == NodeRole.STORE && workerCount + storeCount > coreCount) {
       // Overlapping commits compete for the same cores, so each takes twice as long. See
-      // journal/cold-cluster-on-two-cores.md.
+      // journal/measurements/0.1.0/cold-cluster-on-two-cores.md.
       options.add("-Dleasehold.maxEntriesInFlight=1");
     }
     boolean isOversubscribed = workerCount + storeCount >= 2 * coreCount;
@@ -84,7 +85,7 @@ public record JvmOptions(int coreCount, long memoryMebibytes) {
       // Each JVM would repeat the same optimizing compilation, on cores that the load needs.
       options.add("-XX:TieredStopAtLevel=1");
       // Interpreted nodes would be overloaded for their first seconds, and C1 needs no profile. See
-      // journal/cold-nodes-overloaded.md.
+      // journal/bugs/0.5.0/after-0.4.0.md.
       options.add("-XX:CompileThresholdScaling=0.1");
       // C1 alone gets 48 MiB, of which a worker then fills over half within a minute.
       options.add("-XX:ReservedCodeCacheSize=240m");
@@ -92,7 +93,7 @@ public record JvmOptions(int coreCount, long memoryMebibytes) {
       options.add(formatFileOption("worker.options"));
     }
     // Under load, much of a turn's time goes to cache and TLB misses. A killed store node also
-    // closes its sockets sooner; see journal/store-exit-time.md.
+    // closes its sockets sooner; see journal/decisions/store/store-exit-time.md.
     if (IS_LINUX && (role == NodeRole.STORE || !isOversubscribed)) {
       options.add("-XX:+UseTransparentHugePages");
     }

@@ -1,4 +1,4 @@
-// Turns a world into the files of a release, with the world's own esbuild (journal/script-packages.md). It runs in the
+// Turns a world into the files of a release, with the world's own esbuild (journal/decisions/scripts/script-packages.md). It runs in the
 // world's directory, reads the entry points' paths as JSON from standard input, and writes `{files, inputs, error}`.
 //
 // esbuild resolves all imports, and each file that it finds is in the release once. The world's ECMAScript modules stay

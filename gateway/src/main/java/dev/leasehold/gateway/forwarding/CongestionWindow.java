@@ -12,7 +12,7 @@ import dev.leasehold.gateway.forwarding.DelaySampler.Sample;
  *
  * <p>A sole call, whose caller has no other one unanswered, gets a larger window. Such callers slow
  * down with the delay by themselves, and refusing them only turns a short wait into retries. See
- * journal/gateway-admission.md.
+ * journal/decisions/gateway/gateway-admission.md.
  */
 final class CongestionWindow {
   static final long TARGET_DELAY_NANOS = 200_000_000;

@@ -19,7 +19,7 @@ import java.util.TreeSet;
 
 /**
  * Compiles the functions of one realm to JVM bytecode that works on GraalJS's values
- * (journal/script-compiler.md).
+ * (journal/decisions/scripts/script-compiler.md).
  *
  * <p>The interpreter runs the modules' top-level code. Then every function that this code has left
  * reachable is compiled, with the functions nested in it. If one of those has unsupported syntax,

@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
 /**
  * Finds which changes of a cancelled handler's {@code finally} depend on calls that take effect. A
  * probe is a step in which those calls succeed before the cancellation. It is always undone, and
- * becomes the {@link FirstRun} of the real one. See journal/refund-after-cancellation.md.
+ * becomes the {@link FirstRun} of the real one. See journal/bugs/0.4.0/failed-turns.md.
  */
 final class CancellationProbe {
   private static final int MAX_COMPLETED_OPERATIONS = 100;

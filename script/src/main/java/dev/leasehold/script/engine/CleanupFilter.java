@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Withholds what the cleanups of an undone step do beyond their {@link FirstRun}. Undoing also
  * resets the variables that recorded a successful call, so they could refund that call. Each
- * difference is reported. See journal/failed-turns.md.
+ * difference is reported. See journal/decisions/scripts/failed-turns.md.
  */
 final class CleanupFilter extends CleanupRecorder {
   /** The changes of a first run that no step has repeated yet, by target. */

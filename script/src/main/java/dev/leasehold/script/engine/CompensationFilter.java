@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a change and its compensation together when a step is undone in part. It withholds what a
  * cleanup does to reverse an undone change, and reports what it cannot decide, as well as each
- * compensation that the undoing has lost. See journal/refund-of-undone-payment.md.
+ * compensation that the undoing has lost. See journal/bugs/0.4.0/failed-turns.md.
  *
  * <p>It also runs in replay, so what it withholds must follow from the log alone.
  */

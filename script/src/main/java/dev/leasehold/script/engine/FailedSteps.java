@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * Decides what remains of a step in which the script threw. The changes of an earlier step's {@code
  * catch} and {@code finally} stay, and so do those of sibling callbacks after the reply. If other
  * changes must go, so must their local variables, which only a replay can restore. The step is then
- * undone, and becomes a {@link StepInput.Rerun}. See journal/failed-turns.md.
+ * undone, and becomes a {@link StepInput.Rerun}. See journal/decisions/scripts/failed-turns.md.
  */
 final class FailedSteps {
   private static final int MAX_CAUGHT_VALUES_LENGTH = 4 << 20;

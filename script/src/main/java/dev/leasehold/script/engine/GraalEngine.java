@@ -17,8 +17,9 @@ public final class GraalEngine implements ScriptEngine {
   /**
    * {@code -Dleasehold.script.compiler=false} runs all scripts in GraalJS's interpreter. That
    * avoids any defect of our compiler, and loads a release faster. It is not the default, because a
-   * step then costs about twice as much (journal/script-compiler.md). Set it to find out whether
-   * the compiler causes a wrong result, or to measure its gain. Workers of one cluster may differ.
+   * step then costs about twice as much (journal/decisions/scripts/script-compiler.md). Set it to
+   * find out whether the compiler causes a wrong result, or to measure its gain. Workers of one
+   * cluster may differ.
    */
   private static final boolean IS_COMPILER_ENABLED =
       !"false".equals(System.getProperty("leasehold.script.compiler"));

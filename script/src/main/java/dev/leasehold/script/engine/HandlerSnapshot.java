@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 
 /**
  * The part of a snapshot with which the handlers that are suspended at its beginning are replayed
- * without the earlier log. See journal/handler-snapshots.md.
+ * without the earlier log. See journal/bugs/0.4.0/execution.md.
  *
  * @param entries the log entries of those handlers, in their original order
  * @param removedNodes deltas that define the containers which they hold and the state lacks

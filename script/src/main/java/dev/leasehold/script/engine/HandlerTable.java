@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Most objects have at most one suspended handler, for a few milliseconds. Storing a reference
  * to it in this long-lived object would make the next young collection scan the object, so it is
  * kept in a {@link Ring} that many objects share, and found by its index
- * (journal/script-memory-traffic.md).
+ * (journal/decisions/scripts/script-memory-traffic.md).
  */
 @SuppressWarnings("ReferenceEquality") // Handlers have identity.
 abstract class HandlerTable {

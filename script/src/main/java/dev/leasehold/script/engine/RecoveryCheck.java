@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 /**
  * Searches for a run in which a handler survives the errors that wait in its cleanups. The step,
  * which is then undone, continues with invented responses. Anything but a recovery counts as a
- * failure. See journal/recovery-check-verdicts.md.
+ * failure. See journal/bugs/0.4.0/failed-turns.md.
  */
 final class RecoveryCheck {
   /** That of the first waiting error. */

@@ -14,7 +14,7 @@ import java.util.Set;
 
 /**
  * Reports undone changes outside cleanups whose counterpart stays saved: a payment of an earlier
- * step, or what a call has taken. See journal/undone-refund-unreported.md.
+ * step, or what a call has taken. See journal/bugs/0.4.0/failed-turns.md.
  */
 final class UndoneCredits {
   private UndoneCredits() {}

@@ -44,8 +44,8 @@ import org.jspecify.annotations.Nullable;
  * One sandboxed GraalJS context, and factories for its values.
  *
  * <p>This package uses GraalJS's implementation classes, because the polyglot API costs several
- * microseconds a turn (journal/script-state-views.md). They are not a stable API: an upgrade of
- * GraalJS must pass this module's tests.
+ * microseconds a turn (journal/decisions/scripts/script-state-views.md). They are not a stable API:
+ * an upgrade of GraalJS must pass this module's tests.
  */
 @SuppressWarnings("ReferenceEquality") // Script values have identity.
 public final class Realm implements AutoCloseable {
@@ -126,7 +126,8 @@ public final class Realm implements AutoCloseable {
 
   static {
     // Truffle 25.0.3 can overwrite an unboxed number with 0 when another property of its object is
-    // deleted. It reads this property once, for the first shape. See journal/script-review.md.
+    // deleted. It reads this property once, for the first shape. See
+    // journal/reviews/script-review.md.
     System.setProperty("truffle.object.PrimitiveLocations", "false");
   }
 

@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes one value into the state, at the moment when a script stores it
- * (journal/script-semantics.md). Each plain object or array in it becomes the view of a new node,
- * so every reference to it stays live. A constant is copied instead.
+ * (journal/decisions/scripts/script-semantics.md). Each plain object or array in it becomes the
+ * view of a new node, so every reference to it stays live. A constant is copied instead.
  *
  * <p>What cannot be saved is left as it is: the script may still remove or repair it, and otherwise
  * {@link StateImporter} fails the turn with its path.

@@ -22,8 +22,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the syntax that GraalJS 25.0.3 would run with a wrong result (journal/script-review.md). It
- * visits a module in the order of evaluation.
+ * Finds the syntax that GraalJS 25.0.3 would run with a wrong result
+ * (journal/reviews/script-review.md). It visits a module in the order of evaluation.
  */
 final class SyntaxChecker extends NodeVisitor<LexicalContext> {
   private static final long MAX_EXACT_INTEGER = 1L << 53;

@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * A strict parser of UTF-8 JSON that builds its subclass's values directly. Jackson is not used
  * here because it refuses keys that scripts can create, and costs more per message
- * (journal/script-turn-cost.md). Malformed input throws {@link IllegalArgumentException}, and an
- * integer that a double cannot hold throws {@link InvalidValueException}.
+ * (journal/decisions/scripts/script-turn-cost.md). Malformed input throws {@link
+ * IllegalArgumentException}, and an integer that a double cannot hold throws {@link
+ * InvalidValueException}.
  */
 public abstract class JsonReader {
   /** A sorted map takes three JSON levels. */

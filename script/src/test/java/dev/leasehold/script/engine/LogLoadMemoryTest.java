@@ -72,9 +72,7 @@ class LogLoadMemoryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/load-limit-declines-large-object.md",
-      withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "journal/bugs/0.4.0/execution.md", withExceptions = AssertionError.class)
   void guardAdmitsLoadThatNeedsNineTenthsOfTheHeap(@TempDir Path directory) throws Exception {
     MemoryBombTest.runInSmallHeap(NearlyFullHeapLoader.class, 256, directory);
   }

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 public final class NodeResources implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeResources.class);
 
-  // See journal/wake-up-pacing.md.
+  // See journal/decisions/execution/wake-up-pacing.md.
   private static final Duration CLIENT_WAKE_UP_INTERVAL = Duration.ofNanos(300_000);
 
   /** This many parse and encode more than a sequencer can apply. */

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Decides when a replica starts an election and which candidates it supports; JRaft only counts the
  * votes. It enforces the vote restriction of the {@link RecoveryGate} in both directions. Apart
- * from that, nothing here affects safety. See journal/store-elections.md.
+ * from that, nothing here affects safety. See journal/decisions/store/store-elections.md.
  */
 final class Elections {
   private static final Logger LOGGER = LoggerFactory.getLogger(Elections.class);

@@ -12,8 +12,8 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * Replaces JRaft's general thread pool, which rejects tasks once all its threads are busy. The log
  * manager's tasks, which send new entries to followers, run on the transport's loop, where the
- * sockets are. This saves a thread hand-off per follower and commit (journal/store-commit-cost.md).
- * All other tasks may block.
+ * sockets are. This saves a thread hand-off per follower and commit
+ * (journal/decisions/store/store-commit-cost.md). All other tasks may block.
  */
 final class RaftTaskRouter extends ThreadPoolExecutor {
   private static final AtomicLong LAST_INSTANCE_NUMBER = new AtomicLong();

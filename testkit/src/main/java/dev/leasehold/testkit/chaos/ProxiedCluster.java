@@ -22,7 +22,7 @@ public final class ProxiedCluster implements AutoCloseable {
 
   /**
    * Lets many small clusters share one machine, and six restarted nodes two cores. See
-   * journal/restart-on-slow-cores.md.
+   * journal/bugs/0.4.0/testing.md.
    */
   private static final List<String> SMALL_JVM_OPTIONS =
       List.of(

@@ -12,7 +12,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class LargeIntegerTest {
   @Test
   @ExpectedToFail(
-      value = "journal/shortest-form-integers.md",
+      value = "journal/bugs/0.5.0/after-0.4.0.md",
       withExceptions = AssertionError.class)
   void refusesIntegerThatIsOnlyTheShortestFormOfADouble() {
     assertThatCode(() -> Arguments.parse("76561197960287900".getBytes(UTF_8)))

@@ -224,9 +224,7 @@ class TimeShareTest extends ScriptedClusterTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/overload-by-remote-chains.md",
-      withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "journal/bugs/0.4.0/execution.md", withExceptions = AssertionError.class)
   void eightfoldOverloadByChainsOfAnotherExecutorFailsNoOtherMethod() {
     assertThat(runRemoteChains(Duration.ofMillis(5), 3_000))
         .map(this::awaitOutcome)

@@ -16,7 +16,7 @@ import java.util.function.LongSupplier;
  * half of it. Keeping the period at a multiple of the queueing delay balances the two without a
  * model of the hardware, and stays small if a delay does not depend on the period. The sum is least
  * at a multiple that grows with the square root of the number of workers. On a nearly idle node the
- * period is 0. See journal/clocked-connection.md.
+ * period is 0. See journal/decisions/store/clocked-connection.md.
  */
 public final class FrameClock {
   private static final long UPDATE_INTERVAL_NANOS = 20_000_000;

@@ -9,7 +9,7 @@ import java.util.List;
 
 /**
  * Finds the objects of one registration that keep calling one peer on another executor, and asks
- * the leader to move them there. See journal/local-delivery.md.
+ * the leader to move them there. See journal/decisions/execution/local-delivery.md.
  */
 final class AffinityTracker {
   /**

@@ -13,7 +13,8 @@ package dev.leasehold.worker.executor;
  *     whose limits {@link ActivationDriver} lowers for a small heap
  * @param reloadsAtEveryAwait gives up an object whenever a handler suspends, and replays the
  *     handler in another context. It finds scripts that a failover would break, but costs an
- *     activation per await, so only {@code createTestWorld} sets it (journal/script-tests.md)
+ *     activation per await, so only {@code createTestWorld} sets it
+ *     (journal/decisions/scripts/script-tests.md)
  * @param pausesImportedTimers whether a pause of ticks holds the timers of imported objects that
  *     have had no input. Only {@code createTestWorld} clears it, for {@code skipTicks}
  */

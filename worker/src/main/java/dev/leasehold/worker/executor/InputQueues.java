@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * The queues of many mailboxes, as circular linked lists in shared arrays. A queue is the index of
  * its last node, or {@link #EMPTY}, and each modifying method returns the new value. A mailbox
  * therefore stores no reference, which the next young collection would have to scan
- * (journal/executor-cost.md). The leader's delivery window bounds the arrays.
+ * (journal/decisions/execution/executor-cost.md). The leader's delivery window bounds the arrays.
  */
 final class InputQueues {
   static final int EMPTY = 0;

@@ -3,7 +3,7 @@ package dev.leasehold.worker.executor;
 /**
  * Runs the messages that a turn has sent to objects of its own registration at once, as further
  * turns of its {@link TurnGroup}. A message that cannot run now is logged like any other. See
- * journal/local-delivery.md.
+ * journal/decisions/execution/local-delivery.md.
  */
 final class LocalDelivery {
   // A group that has reached one of these limits delivers nothing more.

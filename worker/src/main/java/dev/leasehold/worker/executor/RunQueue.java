@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A FIFO queue of activations that prefetches their memory in groups. An object runs about once a
- * second, so each pointer on the way to its state is a cache miss. See journal/cache-misses.md.
+ * second, so each pointer on the way to its state is a cache miss. See
+ * journal/measurements/0.1.0/cache-misses.md.
  *
  * <p>A turn cannot be interrupted, so a visit may outlast many others. An activation with further
  * inputs therefore stays first until it has run as long as the mean visit of the last round, or of

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>On either side, messages get most of the time, so that work that has begun finishes first.
  * </ol>
  *
- * <p>See journal/executor-scheduling.md.
+ * <p>See journal/decisions/execution/executor-scheduling.md.
  *
  * <p>Work runs in slices. Between them, the executor sends what has accumulated and the loop reads
  * its connections.

@@ -9,7 +9,8 @@ import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
  *
  * <p>It works like TCP's congestion window with explicit notification. Once per commit, the window
  * shrinks if the shard reports congestion, and otherwise grows if it was used up. It stays near its
- * use, so missed ticks do not all start at once after a fault. See journal/tick-credit.md.
+ * use, so missed ticks do not all start at once after a fault. See
+ * journal/decisions/execution/tick-credit.md.
  */
 final class TickCredit {
   private static final double MIN_WINDOW = 2;

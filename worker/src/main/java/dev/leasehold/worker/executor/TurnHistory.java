@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One executor's latest turns that have a call ID. Whether a call is slow or fails is known only at
  * its end, so all are recorded. Recording allocates nothing, and keeps a hash in place of the call
- * ID. See journal/call-tracing.md. Not thread-safe.
+ * ID. See journal/decisions/operations/call-tracing.md. Not thread-safe.
  */
 public final class TurnHistory {
   static final int MAX_TURNS_PER_TRACE = 200;

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Moves objects to the executors of their peers, as their owners request, so that their messages
- * are delivered locally. It is a policy; no promise depends on it. See journal/local-delivery.md.
+ * are delivered locally. It is a policy; no promise depends on it. See
+ * journal/decisions/execution/local-delivery.md.
  */
 final class AffinityMoves {
   /** The moves of one round share their acquisitions, reads and frames. */

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Selects the roots to stop because their chains keep adding to a full {@link DeadLetterTable}.
  * Each root has a quota. So has its method on all objects of the type, which bounds what new
- * objects add. See journal/dead-letter-limit.md.
+ * objects add. See journal/decisions/store/dead-letter-limit.md.
  */
 final class DeadLetterSources {
   // The quotas, as fractions of the table's limit.

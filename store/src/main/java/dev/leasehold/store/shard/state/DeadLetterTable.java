@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Dead letters by object and version. None is dropped: while they exceed the limit, the leader
- * stops their sources. See journal/dead-letter-limit.md.
+ * stops their sources. See journal/decisions/store/dead-letter-limit.md.
  */
 public final class DeadLetterTable {
   public static final long DEFAULT_MAX_BYTES = 2L << 30;
