@@ -4,6 +4,7 @@ import dev.leasehold.protocol.control.ClusterConfiguration;
 import dev.leasehold.protocol.control.ControlResponse;
 import dev.leasehold.protocol.control.NodeCommand;
 import java.util.LinkedHashMap;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -16,9 +17,18 @@ final class ClientSession {
   private final LinkedHashMap<Long, NodeCommand> commands = new LinkedHashMap<>();
   private @Nullable Consumer<ControlResponse> poll;
   private long knownVersion;
+  private OptionalLong firstHeartbeatNanos = OptionalLong.empty();
 
   ClientSession(Supplier<ClusterConfiguration> configuration) {
     this.configuration = configuration;
+  }
+
+  void recordHeartbeatTime(long nowNanos) {
+    firstHeartbeatNanos = OptionalLong.of(firstHeartbeatNanos.orElse(nowNanos));
+  }
+
+  long getFirstHeartbeatNanos() {
+    return firstHeartbeatNanos.orElseThrow();
   }
 
   void acceptPoll(long version, Consumer<ControlResponse> responder) {

@@ -200,10 +200,8 @@ final class ControlLeader implements Leader {
       case ControlRequest.Poll _, ControlRequest.GetConfiguration _ when isRecordingLoss ->
           deferredRequests.add(() -> handleRequest(session, request, responder));
       case ControlRequest.Poll poll -> session.acceptPoll(poll.knownVersion(), responder);
-      case ControlRequest.Heartbeat heartbeat -> {
-        monitor.recordHeartbeat(heartbeat, session);
-        responder.accept(monitor.listLoadedReleases());
-      }
+      case ControlRequest.Heartbeat heartbeat ->
+          responder.accept(monitor.answerHeartbeat(heartbeat, session));
       case ControlRequest.Change _ when mayLackSettings ->
           publisher.runWhenCommitted(() -> handleRequest(session, request, responder));
       case ControlRequest.Change change -> proposeChange(addPauseTime(change), responder);

@@ -1,5 +1,6 @@
 package dev.leasehold.store.control;
 
+import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.control.ControlChange;
 import dev.leasehold.protocol.control.ControlRequest;
 import dev.leasehold.protocol.control.ControlResponse;
@@ -9,6 +10,7 @@ import dev.leasehold.protocol.shard.LinkMessage;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.EventLoop;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,8 +30,24 @@ final class NodeMonitor {
   /** Outlasts the failover of a dead worker's objects. */
   private static final Duration RELEASE_RETENTION = Duration.ofMinutes(1);
 
-  private record Report(
-      ControlRequest.Heartbeat heartbeat, ClientSession session, long timeNanos) {}
+  private record Report(ControlRequest.Heartbeat heartbeat, ClientSession session, long timeNanos) {
+    long getFirstHeartbeatNanos() {
+      return session.getFirstHeartbeatNanos();
+    }
+  }
+
+  /**
+   * Of two processes with one name, the greater keeps it. The later one wins, because it may
+   * replace a process that hangs or is about to exit.
+   */
+  private static final Comparator<Report> NAME_PRIORITY =
+      Comparator.<Report, Boolean>comparing(
+              report -> report.heartbeat().node().role() == NodeRole.STORE)
+          .thenComparing(report -> !report.heartbeat().statistics().isDraining())
+          .thenComparingLong(Report::getFirstHeartbeatNanos);
+
+  /** How long both must have sent heartbeats before the other process is refused. */
+  private static final Duration NAME_CONFLICT_DURATION = Duration.ofMillis(1500);
 
   private final ClusterRouter router;
   private final EventLoop loop;
@@ -51,14 +69,33 @@ final class NodeMonitor {
     this.startNanos = loop.getNanoTime();
   }
 
-  void recordHeartbeat(ControlRequest.Heartbeat heartbeat, ClientSession session) {
-    reports.put(heartbeat.node().name(), new Report(heartbeat, session, loop.getNanoTime()));
-    heartbeat
-        .loadedReleases()
-        .forEach(number -> releaseReportNanos.put(number, loop.getNanoTime()));
+  /** Records {@code heartbeat}, unless a live process with {@link #NAME_PRIORITY} has its name. */
+  ControlResponse answerHeartbeat(ControlRequest.Heartbeat heartbeat, ClientSession session) {
+    long nowNanos = loop.getNanoTime();
+    session.recordHeartbeatTime(nowNanos);
+    heartbeat.loadedReleases().forEach(number -> releaseReportNanos.put(number, nowNanos));
+    NodeInfo node = heartbeat.node();
+    Report report = new Report(heartbeat, session, nowNanos);
+    Report holder = reports.get(node.name());
+    if (holder == null
+        || holder.session() == session
+        || !isUp(holder)
+        || node.role() == NodeRole.STORE
+        || NAME_PRIORITY.compare(report, holder) > 0) {
+      reports.put(node.name(), report);
+    } else if (holder.timeNanos()
+            - Math.max(report.getFirstHeartbeatNanos(), holder.getFirstHeartbeatNanos())
+        >= NAME_CONFLICT_DURATION.toNanos()) {
+      NodeInfo other = holder.heartbeat().node();
+      return new ControlResponse.Failure(
+          ErrorCode.REFUSED,
+          "--name (%s) must be unique, but the %s at %s (pid %d) has it too"
+              .formatted(node.name(), other.role().getLabel(), other.url(), other.pid()));
+    }
+    return listLoadedReleases();
   }
 
-  ControlResponse.LoadedReleases listLoadedReleases() {
+  private ControlResponse.LoadedReleases listLoadedReleases() {
     releaseReportNanos
         .values()
         .removeIf(timeNanos -> loop.getNanoTime() - timeNanos > RELEASE_RETENTION.toNanos());

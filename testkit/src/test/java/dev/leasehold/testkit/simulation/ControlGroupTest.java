@@ -33,6 +33,7 @@ import dev.leasehold.transport.control.ControlClient;
 import dev.leasehold.transport.control.NodeAgent;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -57,6 +58,7 @@ class ControlGroupTest {
   private final Map<Integer, SimulatedGroup> groups = new TreeMap<>();
   private final Map<String, SimulatedProcess> processes = new TreeMap<>();
   private final Map<String, List<Integer>> loadedReleases = new TreeMap<>();
+  private final List<String> processesWithoutName = new ArrayList<>();
   private ControlClient client;
   private boolean isDataLossAccepted;
 
@@ -429,6 +431,39 @@ class ControlGroupTest {
   }
 
   @Test
+  void laterWorkerTakesNameFromRunningOne() {
+    registerNode("first", "worker", NodeRole.WORKER, null);
+    scheduler.runFor(3 * Scheduler.SECOND);
+    registerNode("second", "worker", NodeRole.WORKER, null);
+    scheduler.runFor(5 * Scheduler.SECOND);
+    assertThat(processesWithoutName).containsExactly("first");
+
+    groups.get(Frame.CONTROL_GROUP_ID).deposeLeader(1);
+    scheduler.runFor(10 * Scheduler.SECOND);
+    assertThat(processesWithoutName).containsExactly("first");
+  }
+
+  @Test
+  void workerKeepsNameIfLaterOneExitsAtOnce() {
+    registerNode("first", "worker", NodeRole.WORKER, null);
+    scheduler.runFor(3 * Scheduler.SECOND);
+    registerNode("second", "worker", NodeRole.WORKER, null);
+    scheduler.runFor(Scheduler.SECOND);
+    killProcess("second");
+    scheduler.runFor(10 * Scheduler.SECOND);
+    assertThat(processesWithoutName).isEmpty();
+  }
+
+  @Test
+  void workerCannotTakeNameOfStoreNode() {
+    registerNode("store-agent", "node", NodeRole.STORE, STORES.getFirst());
+    scheduler.runFor(3 * Scheduler.SECOND);
+    registerNode("worker", "node", NodeRole.WORKER, null);
+    scheduler.runFor(5 * Scheduler.SECOND);
+    assertThat(processesWithoutName).containsExactly("worker");
+  }
+
+  @Test
   void reportsPausedWorkerAsSilent() {
     startWorker("running");
     startWorker("paused");
@@ -524,9 +559,19 @@ class ControlGroupTest {
   }
 
   private ControlClient registerNode(String name, NodeRole role, String address) {
-    ControlClient node = startClient(name);
+    return registerNode(name, name, role, address);
+  }
+
+  private ControlClient registerNode(
+      String processName, String name, NodeRole role, String address) {
+    ControlClient node = startClient(processName);
     node.registerNode(
         new NodeAgent() {
+          @Override
+          public void onNameLost(String message) {
+            processesWithoutName.add(processName);
+          }
+
           @Override
           public NodeInfo getInfo() {
             return new NodeInfo(

@@ -2,6 +2,7 @@ package dev.leasehold.transport.control;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.control.ClusterConfiguration;
 import dev.leasehold.protocol.control.ControlChange;
 import dev.leasehold.protocol.control.ControlRequest;
@@ -60,6 +61,7 @@ public final class ControlClient implements AutoCloseable {
   private volatile int shardCount;
   private volatile boolean isClosed;
   private @Nullable NodeAgent agent;
+  private boolean hasLostName;
   private volatile int missedHeartbeatCount;
 
   /** Takes over {@code router}, which must not have been started. */
@@ -228,7 +230,7 @@ public final class ControlClient implements AutoCloseable {
   }
 
   private void sendHeartbeat() {
-    if (agent != null && !agent.isSuperseded()) {
+    if (agent != null && !agent.isSuperseded() && !hasLostName) {
       NodeInfo info = agent.getInfo();
       sendRequest(
               new ControlRequest.Heartbeat(
@@ -237,6 +239,13 @@ public final class ControlClient implements AutoCloseable {
               HEARTBEAT_INTERVAL)
           .whenComplete(
               (loaded, failure) -> {
+                if (failure != null
+                    && failure.getCause() instanceof ControlException refusal
+                    && refusal.getCode() == ErrorCode.REFUSED
+                    && !hasLostName) {
+                  hasLostName = true;
+                  requireNonNull(agent).onNameLost(String.valueOf(refusal.getMessage()));
+                }
                 if (failure == null && info.role() == NodeRole.WORKER) {
                   retainedReleases = loaded.numbers();
                   loaded.numbers().forEach(this::fetchRelease);

@@ -26,5 +26,8 @@ public interface NodeAgent {
     return false;
   }
 
+  /** Reports that another running process keeps this one's name. No heartbeat follows. */
+  default void onNameLost(String message) {}
+
   CompletableFuture<NodeResult> executeCommand(NodeCommand command);
 }
