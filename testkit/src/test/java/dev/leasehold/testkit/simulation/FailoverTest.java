@@ -8,11 +8,13 @@ import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.testkit.simulation.SimulatedNetwork.Direction;
 import dev.leasehold.worker.executor.ExecutorLimits;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -64,6 +66,38 @@ class FailoverTest {
     assertThat(incrementAll(objectIds)).containsOnly("1");
     assertThat(cluster.getTimeMicros() - startMicros).isLessThan(450_000);
     assertThat(cluster.network.getSentBytes() - sentBytes).isLessThan(500L * objectIds.size());
+  }
+
+  @Test
+  void exportsTheStepsOfTheMostRecentFailover() {
+    createObjects(40, 10);
+    MeterRegistry meters = cluster.getProcess(findLeaderName()).meters;
+    ToDoubleFunction<String> readSeconds =
+        step ->
+            meters
+                .get("leasehold.failover.step.seconds")
+                .tags("step", step, "edge", "first")
+                .gauge()
+                .value();
+    assertThat(readSeconds.applyAsDouble("suspected")).isNaN();
+
+    for (String victim : List.of(VICTIM, "worker-2")) {
+      double signalSeconds = cluster.getProcess(findLeaderName()).getTimeMillis() / 1e3;
+      cluster.killNode(victim);
+      cluster.runFor(Duration.ofSeconds(5));
+
+      assertThat(
+              Stream.of(
+                      "suspected",
+                      "successor_chosen",
+                      "expiry_proposed",
+                      "expiry_applied",
+                      "grant_sent")
+                  .map(step -> readSeconds.applyAsDouble(step) - signalSeconds)
+                  .toList())
+          .isSorted()
+          .allMatch(seconds -> seconds >= 0 && seconds < 0.5);
+    }
   }
 
   @Test

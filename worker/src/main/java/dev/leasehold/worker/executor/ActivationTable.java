@@ -137,6 +137,7 @@ final class ActivationTable {
     MessageOrder.awaitRedelivery(activation);
     admission.applyTypeThrottle(activation);
     releases.activateRelease(header.release());
+    markFailoverStep(activation, FailoverStep.GRANT_RECEIVED);
     return activation;
   }
 
@@ -145,6 +146,13 @@ final class ActivationTable {
     activation.markRunnable(clock.getNanoTime());
     tickingCount += activation.isTicking() ? 1 : 0;
     metrics.activations.increment();
+    markFailoverStep(activation, FailoverStep.LOADED);
+  }
+
+  private void markFailoverStep(Activation activation, FailoverStep step) {
+    if (activation.getRecovery() != null) {
+      metrics.timeline.markStep(step, clock.getWallTimeMillis());
+    }
   }
 
   void discardActivation(Activation activation) {

@@ -1,5 +1,6 @@
 package dev.leasehold.worker.executor;
 
+import dev.leasehold.transport.FailoverTimeline;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -23,6 +24,7 @@ public final class WorkerMetrics {
 
   final AtomicLong lastRecoveryMillis = new AtomicLong();
   final Timer tickLateness;
+  final FailoverTimeline<FailoverStep> timeline = new FailoverTimeline<>(FailoverStep.class);
   private final MeterRegistry registry;
 
   public WorkerMetrics(MeterRegistry registry) {
@@ -50,6 +52,12 @@ public final class WorkerMetrics {
         .description(
             "Wall-clock time at which the latest ticking object resumed after its lease had expired")
         .register(registry);
+    timeline.addGauges(
+        (step, edge, seconds) ->
+            Gauge.builder(FailoverTimeline.METRIC_NAME, seconds)
+                .description(FailoverTimeline.METRIC_DESCRIPTION)
+                .tags("step", step, "edge", edge)
+                .register(registry));
     tickLateness =
         Timer.builder("leasehold.tick.lateness")
             .description("Time from a tick's planned time to its start")

@@ -2,6 +2,7 @@ package dev.leasehold.store.shard.leader;
 
 import dev.leasehold.store.shard.state.ShardState;
 import dev.leasehold.transport.DurationSum;
+import dev.leasehold.transport.FailoverTimeline;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.FunctionTimer;
 import io.micrometer.core.instrument.Gauge;
@@ -96,6 +97,16 @@ final class LeaderMetrics {
         "leasehold.shard.expired.registrations",
         "Registrations whose lease expired",
         ShardState::getExpiredRegistrationCount);
+  }
+
+  void addTimeline(FailoverTimeline<?> timeline) {
+    timeline.addGauges(
+        (step, edge, seconds) ->
+            meters.add(
+                Gauge.builder(FailoverTimeline.METRIC_NAME, seconds)
+                    .description(FailoverTimeline.METRIC_DESCRIPTION)
+                    .tags(tags.and("step", step, "edge", edge))
+                    .register(registry)));
   }
 
   void close() {

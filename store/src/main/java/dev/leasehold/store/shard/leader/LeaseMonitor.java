@@ -254,7 +254,10 @@ final class LeaseMonitor {
             timer.isDisconnected() ? "disconnected" : "silent",
             registration.workerName,
             registration.objects.size());
-        proposer.propose(new Command.Expire(registration.id));
+        term.markFailoverStep(FailoverStep.EXPIRY_PROPOSED);
+        proposer.propose(
+            new Command.Expire(registration.id),
+            _ -> term.markFailoverStep(FailoverStep.EXPIRY_APPLIED));
       }
     }
   }

@@ -1,0 +1,7 @@
+package dev.leasehold.worker.executor;
+
+/** A successor's steps in a {@link dev.leasehold.transport.FailoverTimeline}. */
+enum FailoverStep {
+  GRANT_RECEIVED,
+  LOADED
+}
