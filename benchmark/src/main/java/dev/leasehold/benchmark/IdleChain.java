@@ -60,7 +60,7 @@ final class IdleChain {
   private long timeCalls(IntStream firstIndexes) throws IOException, InterruptedException {
     List<Command> commands = firstIndexes.mapToObj(this::createCommand).toList();
     long startNanos = System.nanoTime();
-    sender.sendCommands(commands);
+    sender.sendCommands(commands, startNanos);
     long endNanos = startNanos;
     for (int count = 0; count < commands.size(); count++) {
       Long replyNanos = replyTimesNanos.poll(TIMEOUT.toSeconds(), TimeUnit.SECONDS);

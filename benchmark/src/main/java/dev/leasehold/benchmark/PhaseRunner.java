@@ -167,6 +167,7 @@ final class PhaseRunner {
         measurement.name,
         measurement.startSecond,
         statistics.getRecoveryMeter().summarize(),
+        statistics.getRecoveryMeter().getProbes(),
         NormalLatency.findSecondsToNormal(measurement.summarizeIntervals(), normalMillis),
         statistics.summarize(_ -> true),
         statistics.summarize(

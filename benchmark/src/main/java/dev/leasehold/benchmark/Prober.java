@@ -15,6 +15,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -24,14 +25,17 @@ import org.jspecify.annotations.Nullable;
  * which waits in the cluster like a player's command.
  */
 final class Prober implements AutoCloseable {
-  /** Adds a tenth to the turns of scale 1, and reaches 15,000 objects within a lease's duration. */
-  private static final int PROBES_PER_MILLISECOND = 60;
+  /** The probes leave in this many batches. The last leaves before the shortest lease has ended. */
+  private static final int BATCH_COUNT = 20;
 
+  private static final long BATCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
 
   private final CommandSender sender;
   private final List<Command> probes;
-  private final AtomicInteger openProbeCount;
+  private final long[] replyTimesNanos;
+  private final CountDownLatch openProbes;
+  private final AtomicInteger replyCount = new AtomicInteger();
   private volatile @Nullable RecoveryMeter meter;
 
   /**
@@ -47,7 +51,8 @@ final class Prober implements AutoCloseable {
       Violations violations)
       throws IOException, InterruptedException {
     List<URI> targetUrls = targetNodes.stream().map(TargetCluster.Node::url).toList();
-    openProbeCount = new AtomicInteger(objects.size());
+    replyTimesNanos = new long[objects.size()];
+    openProbes = new CountDownLatch(objects.size());
     probes = objects.stream().map(object -> createProbe(object, lastCounts)).toList();
     sender =
         new CommandSender(
@@ -65,20 +70,23 @@ final class Prober implements AutoCloseable {
   void sendProbes(RecoveryMeter recoveryMeter) {
     meter = recoveryMeter;
     long startNanos = System.nanoTime();
-    for (int index = 0; index < probes.size(); index += PROBES_PER_MILLISECOND) {
-      Polling.sleepUntil(
-          startNanos + TimeUnit.MILLISECONDS.toNanos(index / PROBES_PER_MILLISECOND));
+    for (int index = 0; index < BATCH_COUNT; index++) {
+      long dueNanos = startNanos + index * BATCH_INTERVAL_NANOS;
+      Polling.sleepUntil(dueNanos);
       sender.sendCommands(
-          probes.subList(index, Math.min(probes.size(), index + PROBES_PER_MILLISECOND)));
+          probes.subList(
+              probes.size() * index / BATCH_COUNT, probes.size() * (index + 1) / BATCH_COUNT),
+          dueNanos);
     }
   }
 
-  void awaitAcknowledgements() {
-    if (!Polling.waitUntil(TIMEOUT, () -> openProbeCount.get() == 0)) {
+  void awaitAcknowledgements() throws InterruptedException {
+    if (!openProbes.await(TIMEOUT.toSeconds(), TimeUnit.SECONDS)) {
       throw new IllegalStateException(
           "%d of %d objects acknowledged no write within %d s"
-              .formatted(openProbeCount.get(), probes.size(), TIMEOUT.toSeconds()));
+              .formatted(openProbes.getCount(), probes.size(), TIMEOUT.toSeconds()));
     }
+    requireNonNull(meter).recordProbes(replyTimesNanos, sender.getMaxDelayNanos());
   }
 
   private Command createProbe(String object, Map<String, Long> lastCounts) {
@@ -91,11 +99,12 @@ final class Prober implements AutoCloseable {
         Set.of(),
         result -> {
           Long lastCount = lastCounts.put(object, result.longValue());
-          // One thread receives all replies.
-          if (openProbeCount.get() == 1) {
-            requireNonNull(meter).markAvailable("writes", System.nanoTime());
+          int replyIndex = replyCount.getAndIncrement();
+          replyTimesNanos[replyIndex] = System.nanoTime();
+          if (replyIndex == replyTimesNanos.length - 1) {
+            requireNonNull(meter).markAvailable("writes", replyTimesNanos[replyIndex]);
           }
-          openProbeCount.decrementAndGet();
+          openProbes.countDown();
           return lastCount == null ? result.longValue() > 0 : result.longValue() == lastCount + 1;
         },
         /* onNotExecuted= */ null);

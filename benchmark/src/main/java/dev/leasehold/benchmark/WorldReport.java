@@ -63,6 +63,7 @@ public record WorldReport(
       String name,
       double startSecond,
       RecoveryMeter.@Nullable Recovery recovery,
+      RecoveryMeter.@Nullable Probes probes,
       @Nullable Double secondsToNormal,
       LatencySummary commands,
       LatencySummary answeredCommands,

@@ -118,6 +118,9 @@ public final class WorldSummary {
       if (phase.recovery() != null) {
         appendText("%s; ", phase.recovery().formatText());
       }
+      if (phase.probes() != null) {
+        appendText("%s; ", phase.probes().formatText());
+      }
       if (phase.name().equals(Fault.AUCTION_PEAK.toString())) {
         appendText("hot object %s; ", formatRate(phase.auctionCommands(), phase));
       }

@@ -13,11 +13,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the connections of one event loop share.
  *
+ * @param firstClientIndex the number of clients on earlier loops, which selects the first gateway
  * @param gatewayUrls supplies the gateways that may receive a token now
  * @param currentStatistics supplies the statistics of the running phase
  */
 record ClientEnvironment(
     EventLoop loop,
+    int firstClientIndex,
     LongSupplier nanoClock,
     SocketPool pool,
     HandshakeQueue handshakes,

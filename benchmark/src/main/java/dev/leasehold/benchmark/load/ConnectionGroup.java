@@ -51,6 +51,7 @@ final class ConnectionGroup implements SocketPool.Listener {
 
   ConnectionGroup(
       EventLoop loop,
+      int firstClientIndex,
       LongSupplier nanoClock,
       SocketPool.Factory poolFactory,
       Supplier<List<URI>> gatewayUrls,
@@ -63,6 +64,7 @@ final class ConnectionGroup implements SocketPool.Listener {
     environment =
         new ClientEnvironment(
             loop,
+            firstClientIndex,
             nanoClock,
             poolFactory.createPool(loop, this),
             new HandshakeQueue(),

@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler.ClientHandshakeStateEvent;
+import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
@@ -74,6 +75,8 @@ final class DirectSocketPool implements SocketPool {
                     channel
                         .pipeline()
                         .addLast(
+                            // The requests of one task share a TLS record and a system call.
+                            new FlushConsolidationHandler(Integer.MAX_VALUE, true),
                             new HttpClientCodec(),
                             new HttpObjectAggregator(MAX_MESSAGE_BYTES),
                             new WebSocketClientProtocolHandler(config),

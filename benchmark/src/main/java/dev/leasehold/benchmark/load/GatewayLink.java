@@ -199,7 +199,7 @@ final class GatewayLink {
       gatewayUrl =
           urls.get(
               previousUrl == null
-                  ? index % urls.size()
+                  ? (environment.firstClientIndex() + index) % urls.size()
                   : environment.random().nextInt(urls.size()));
     } while (gatewayUrl.equals(previousUrl) && urls.size() > 1);
     environment.pool().connect(index, gatewayUrl, client.getToken());

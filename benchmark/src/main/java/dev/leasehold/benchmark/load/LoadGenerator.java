@@ -65,9 +65,11 @@ public final class LoadGenerator implements AutoCloseable {
     var random = new SplittableRandom(seed);
     int groupCount = Math.min(sockets.getPoolCount(), clients.size());
     for (int index = 0; index < groupCount; index++) {
+      int firstClientIndex = clients.size() * index / groupCount;
       var group =
           new ConnectionGroup(
               loops.next(),
+              firstClientIndex,
               System::nanoTime,
               sockets::createPool,
               gatewayUrls,
@@ -75,8 +77,7 @@ public final class LoadGenerator implements AutoCloseable {
               violations);
       groups.add(group);
       group.connectClients(
-          clients.subList(
-              clients.size() * index / groupCount, clients.size() * (index + 1) / groupCount));
+          clients.subList(firstClientIndex, clients.size() * (index + 1) / groupCount));
     }
     Polling.requireWithin(
         CONNECT_TIMEOUT,
@@ -93,9 +94,11 @@ public final class LoadGenerator implements AutoCloseable {
         group -> group.setLoad(commandsPerSecond / groups.size(), burstFactor, statistics));
   }
 
-  /** Sends {@code commandCount} commands now, through the clients of the first thread. */
+  /** Sends {@code commandCount} commands now, divided evenly among the threads. */
   void sendCommands(int commandCount) {
-    groups.getFirst().addArrivals(commandCount);
+    for (int index = 0; index < Math.min(commandCount, groups.size()); index++) {
+      groups.get(index).addArrivals(Math.ceilDiv(commandCount - index, groups.size()));
+    }
   }
 
   /** Stops the load and waits for the response to every attempt that was sent. */

@@ -2,6 +2,7 @@ package dev.leasehold.benchmark.load;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Locale;
 import java.util.Map;
@@ -27,10 +28,28 @@ public final class RecoveryMeter {
     }
   }
 
+  /**
+   * When the probed objects acknowledged their writes, in seconds from the signal.
+   *
+   * @param senderDelaySeconds the longest time for which the benchmark itself delayed a probe
+   */
+  public record Probes(
+      double halfSeconds, double ninetySeconds, double lastSeconds, double senderDelaySeconds) {
+    public String formatText() {
+      return String.format(
+          Locale.ROOT,
+          "probes: half %.2f, 90%% %.2f, sender's delay %.3f",
+          halfSeconds,
+          ninetySeconds,
+          senderDelaySeconds);
+    }
+  }
+
   private record Signal(long timeNanos, String subject) {}
 
   private final Map<String, Long> elapsedNanosByPart = new ConcurrentHashMap<>();
   private volatile @Nullable Signal signal;
+  private volatile @Nullable Probes probes;
 
   /** The time from the signal to {@link #markAvailable}. */
   private volatile long unavailableNanos = Long.MAX_VALUE;
@@ -49,6 +68,26 @@ public final class RecoveryMeter {
   /** Records that {@code part} of the recovery lasted at least until {@code timeNanos}. */
   public void markPart(String part, long timeNanos) {
     elapsedNanosByPart.merge(part, timeNanos - requireNonNull(signal).timeNanos(), Math::max);
+  }
+
+  /** {@code replyTimesNanos} has the time of every probe's acknowledgement, in any order. */
+  public void recordProbes(long[] replyTimesNanos, long senderDelayNanos) {
+    long signalNanos = requireNonNull(signal).timeNanos();
+    double[] seconds =
+        Arrays.stream(replyTimesNanos)
+            .mapToDouble(timeNanos -> (timeNanos - signalNanos) / 1e9)
+            .sorted()
+            .toArray();
+    probes =
+        new Probes(
+            seconds[seconds.length / 2],
+            seconds[(int) (0.9 * seconds.length)],
+            seconds[seconds.length - 1],
+            senderDelayNanos / 1e9);
+  }
+
+  public @Nullable Probes getProbes() {
+    return probes;
   }
 
   void recordCommandEnd(long dueNanos, long endNanos, boolean hasReconnected) {

@@ -45,6 +45,7 @@ class ConnectionGroupTest {
     group =
         new ConnectionGroup(
             clock.eventLoop(),
+            /* firstClientIndex= */ 0,
             this::getTimeNanos,
             (_, _) -> pool,
             () -> gatewayUrls,
