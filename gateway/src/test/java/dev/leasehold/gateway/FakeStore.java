@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.leasehold.gateway.json.JsonOutput;
 import dev.leasehold.protocol.CallIds;
 import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.object.ObjectEvent;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ObjectRequest;
@@ -45,7 +46,9 @@ public final class FakeStore implements Network, Connection {
     loop = clientLoop;
     listener = clientListener;
     loop.execute(() -> listener.onOpened(this));
-    sendToGateway(new LinkMessage.Welcome(Frame.PROTOCOL_VERSION, "test", 1, List.of(address)));
+    sendToGateway(
+        new LinkMessage.Welcome(
+            Frame.PROTOCOL_VERSION, "test", ShardMap.createUniform(1, false), List.of(address)));
     sendToGateway(new LinkMessage.LeaderAnnouncement(1));
   }
 

@@ -11,10 +11,10 @@ public final class FormatVersions {
    * The version that a cluster uses until it activates a later one. Earlier data is read, but peers
    * that lack this version are refused.
    */
-  public static final int BASE_VERSION = 4;
+  public static final int BASE_VERSION = 5;
 
   /** The highest version that this program can read and write. */
-  public static final int LATEST_VERSION = 4;
+  public static final int LATEST_VERSION = 5;
 
   private final AtomicInteger activeVersion = new AtomicInteger(BASE_VERSION);
   private final int latestVersion;

@@ -58,8 +58,13 @@ public final class ObjectIds {
     return hash ^ (hash >>> 32);
   }
 
-  /** Selects the shard from the high 32 bits of the hash. */
-  public static int getShardId(String objectId, int shardCount) {
-    return (int) (((computeHash(objectId) >>> 32) * shardCount) >>> 32);
+  /**
+   * Returns the text between the first '{' and the next '}', or null if there is none or it is
+   * empty.
+   */
+  public static @Nullable String findPartitionKey(String objectId) {
+    int start = objectId.indexOf('{') + 1;
+    int end = start == 0 ? -1 : objectId.indexOf('}', start);
+    return end > start ? objectId.substring(start, end) : null;
   }
 }

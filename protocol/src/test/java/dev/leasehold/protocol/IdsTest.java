@@ -26,7 +26,7 @@ class IdsTest {
   void spreadsConsecutiveKeysOverShards() {
     int[] counts = new int[64];
     for (int key = 0; key < 64_000; key++) {
-      counts[ObjectIds.getShardId("orc/" + key, counts.length)]++;
+      counts[ShardMap.createUniform(counts.length, false).getShardId("orc/" + key)]++;
     }
     assertThat(Arrays.stream(counts)).allMatch(count -> count > 850 && count < 1150);
   }

@@ -104,7 +104,7 @@ public final class StoreMaintenance implements AutoCloseable {
             .findFirst()
             .orElse(nodes.getFirst());
     seedAddresses.addFirst(contact.address());
-    for (int groupId : StoreNodeConfig.listGroupIds(contact.shardCount())) {
+    for (int groupId : contact.shardMap().listGroupIds()) {
       waitUntil(
           "group " + groupId + " has moved off " + name,
           () -> {
@@ -141,7 +141,7 @@ public final class StoreMaintenance implements AutoCloseable {
     while (true) {
       List<NodeStatus> nodes = listNodes();
       List<Integer> groupIds =
-          StoreNodeConfig.listGroupIds(nodes.getFirst().shardCount()).stream()
+          nodes.getFirst().shardMap().listGroupIds().stream()
               .filter(groupId -> !hasQuorum(nodes, groupId))
               .toList();
       if (groupIds.isEmpty()) {

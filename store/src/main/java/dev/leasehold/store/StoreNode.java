@@ -1,5 +1,6 @@
 package dev.leasehold.store;
 
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.store.control.ControlStateMachine;
 import dev.leasehold.store.group.GroupHost;
@@ -95,14 +96,13 @@ public final class StoreNode implements AutoCloseable {
           }
         };
     directory = DataDirectory.open(config, network.getFormatVersions());
-    resources = new NodeResources(config.shardCount(), errorHandler);
+    ShardMap shardMap = directory.getShardMap();
+    resources = new NodeResources(shardMap.getShardCount(), errorHandler);
     List<String> addresses = List.copyOf(config.storeAddresses().values());
     servers =
         Stream.concat(resources.getClientLoops().stream(), Stream.of(resources.getLeaseLoop()))
             .map(
-                loop ->
-                    new StoreServer(
-                        loop, config.clusterId(), config.shardCount(), addresses, inputBudget))
+                loop -> new StoreServer(loop, config.clusterId(), shardMap, addresses, inputBudget))
             .toList();
     coordinator =
         new NodeCoordinator(
@@ -129,10 +129,7 @@ public final class StoreNode implements AutoCloseable {
         (context, view) ->
             context.shardId() == Frame.CONTROL_GROUP_ID
                 ? new ControlStateMachine(
-                    context.shardCount(),
-                    context.routerFactory(),
-                    context.isDataLossAccepted(),
-                    view)
+                    context.shardMap(), context.routerFactory(), context.isDataLossAccepted(), view)
                 : new Shard(context, view));
   }
 
@@ -163,17 +160,18 @@ public final class StoreNode implements AutoCloseable {
       StateMachineFactory factory) {
     List<GroupHost> hosts = new ArrayList<>();
     OutputBudget outputBudget = new OutputBudget(factory.getHeapBytes());
-    for (int groupId : config.listGroupIds()) {
+    ShardMap shardMap = directory.getShardMap();
+    for (int groupId : shardMap.listGroupIds()) {
       NettyEventLoop loop = resources.getGroupLoop(groupId);
       ShardContext context =
           new ShardContext(
               groupId,
-              config.shardCount(),
+              shardMap,
               loop,
               resources.getReadExecutor(),
               () -> new ClusterRouter(loop, network, List.of(config.getAddress())),
               meterRegistry,
-              factory.getHeapBytes() / config.shardCount(),
+              factory.getHeapBytes() / shardMap.getShardCount(),
               () -> coordinator.getGroupDisk(groupId).isLow(),
               () -> coordinator.getGroupDisk(groupId).freeBytes(),
               this::isDataLossAccepted,

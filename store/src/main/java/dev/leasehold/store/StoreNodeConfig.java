@@ -7,15 +7,14 @@ import dev.leasehold.store.peer.StoreMember;
 import dev.leasehold.transport.netty.NettyNetwork;
 import java.nio.file.Path;
 import java.util.Collections;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The settings of one store node.
  *
+ * @param shardCount the number of shards with which the cluster was or will be created
  * @param storeAddresses the {@code host:port} of store nodes by name. It includes this node; other
  *     members are learned from the listed ones
  * @param listenAddress the address to bind, which may differ from the one that peers use
@@ -101,16 +100,5 @@ public record StoreNodeConfig(
   /** Returns the address at which peers reach this node. */
   public String getAddress() {
     return requireNonNull(storeAddresses.get(name));
-  }
-
-  /** Returns the IDs of all shards and of the control group. */
-  public List<Integer> listGroupIds() {
-    return listGroupIds(shardCount);
-  }
-
-  static List<Integer> listGroupIds(int shardCount) {
-    return IntStream.concat(IntStream.range(0, shardCount), IntStream.of(Frame.CONTROL_GROUP_ID))
-        .boxed()
-        .toList();
   }
 }

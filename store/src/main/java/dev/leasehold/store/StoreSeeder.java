@@ -1,6 +1,7 @@
 package dev.leasehold.store;
 
 import dev.leasehold.protocol.FormatVersions;
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.store.group.StorageWriter;
 import dev.leasehold.store.node.DataDirectory;
 import dev.leasehold.store.peer.StoreMember;
@@ -19,7 +20,8 @@ public final class StoreSeeder {
    * turn.
    */
   public static void seedCluster(
-      StoreNodeConfig config, BiConsumer<Integer, StorageWriter> initialState) throws IOException {
+      StoreNodeConfig config, ShardMap shardMap, BiConsumer<Integer, StorageWriter> initialState)
+      throws IOException {
     try (DataDirectory directory = DataDirectory.open(config, new FormatVersions());
         DatabaseOptions options = new DatabaseOptions()) {
       List<StoreMember> members =
@@ -34,7 +36,7 @@ public final class StoreSeeder {
                           0,
                           StoreMember.SEED_REPLICA_COUNT))
               .toList();
-      directory.createCluster(members, options, initialState);
+      directory.createCluster(members, shardMap, options, initialState);
     }
   }
 }

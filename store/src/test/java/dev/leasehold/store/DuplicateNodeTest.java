@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.BytesValue;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.store.peer.Incarnation;
 import dev.leasehold.store.peer.PeerMessage.NodeStatus;
 import dev.leasehold.store.peer.PeerTransport;
@@ -177,7 +178,7 @@ class DuplicateNodeTest {
     public NodeStatus getLocalStatus() {
       return new NodeStatus(
           "test",
-          1,
+          ShardMap.createUniform(1, false),
           name,
           address,
           true,

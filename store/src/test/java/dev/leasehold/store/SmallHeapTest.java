@@ -2,6 +2,7 @@ package dev.leasehold.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.shard.TurnInput;
 import dev.leasehold.store.group.StateMachine;
@@ -95,6 +96,7 @@ class SmallHeapTest {
       StoreNodeConfig config = fixture.createConfig("a", "test", false);
       StoreSeeder.seedCluster(
           config,
+          ShardMap.createUniform(config.shardCount(), false),
           (groupId, writer) -> {
             if (groupId == 0) {
               checkpoint.accept(writer);

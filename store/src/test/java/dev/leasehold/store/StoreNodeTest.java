@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.alipay.sofa.jraft.Node;
 import com.alipay.sofa.jraft.NodeManager;
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.store.node.DataDirectory;
 import dev.leasehold.store.peer.ReplicaStatus;
 import dev.leasehold.store.storage.DurableFiles;
@@ -473,8 +474,13 @@ class StoreNodeTest {
     cluster.stopNodes("c");
     StoreNodeConfig config = cluster.createConfig("c", "test", false);
     StoreSeeder.seedCluster(
-        config, (_, writer) -> writer.put(ListStateMachine.encodeKey(0), new byte[8]));
-    assertThatThrownBy(() -> StoreSeeder.seedCluster(config, (_, _) -> {}))
+        config,
+        ShardMap.createUniform(config.shardCount(), false),
+        (_, writer) -> writer.put(ListStateMachine.encodeKey(0), new byte[8]));
+    assertThatThrownBy(
+            () ->
+                StoreSeeder.seedCluster(
+                    config, ShardMap.createUniform(config.shardCount(), false), (_, _) -> {}))
         .hasMessageContaining("already holds");
     cluster.appendCount = 1;
     cluster.startNode(config);

@@ -41,7 +41,7 @@ public final class ClusterRouter implements AutoCloseable {
   private @Nullable Function<LinkMessage.Welcome, Link.Listener> listenerFactory;
   private Link.@Nullable Listener shardListener;
   private Link.@Nullable Listener controlListener;
-  private LinkMessage.@Nullable Welcome cluster;
+  private volatile LinkMessage.@Nullable Welcome cluster;
   private long lastId;
   private boolean isClosed;
 
@@ -82,7 +82,9 @@ public final class ClusterRouter implements AutoCloseable {
     return loop;
   }
 
-  /** Returns the cluster's identity, or null before the first store node has answered. */
+  /**
+   * Returns the cluster's identity, or null before the first store node has answered. Thread-safe.
+   */
   public LinkMessage.@Nullable Welcome getCluster() {
     return cluster;
   }

@@ -2,6 +2,7 @@ package dev.leasehold.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.protocol.shard.LinkMessage;
 import dev.leasehold.protocol.shard.Message;
@@ -70,7 +71,13 @@ class WorkerNodeTest {
                 }));
     sender.accept(
         new Frame(
-            0, 0, new LinkMessage.Welcome(Frame.PROTOCOL_VERSION, "test", 1, List.of(address))));
+            0,
+            0,
+            new LinkMessage.Welcome(
+                Frame.PROTOCOL_VERSION,
+                "test",
+                ShardMap.createUniform(1, false),
+                List.of(address))));
     sender.accept(new Frame(0, 0, new LinkMessage.LeaderAnnouncement(1)));
   }
 

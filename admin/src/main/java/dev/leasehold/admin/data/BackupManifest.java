@@ -1,11 +1,14 @@
 package dev.leasehold.admin.data;
 
+import com.fasterxml.jackson.annotation.JsonIncludeProperties;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.leasehold.admin.PrivateFiles;
 import dev.leasehold.protocol.FormatVersions;
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.shard.Frame;
 import java.io.CharConversionException;
 import java.io.IOException;
@@ -14,7 +17,6 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Map;
-import java.util.stream.IntStream;
 
 /**
  * A backup's {@code manifest.json}. It is written last, so a backup without it is incomplete. Each
@@ -25,17 +27,23 @@ import java.util.stream.IntStream;
  * @param files by file name
  */
 public record BackupManifest(
-    int formatVersion, String time, int shardCount, Map<String, FileSummary> files) {
+    int formatVersion, String time, ShardMap shardMap, Map<String, FileSummary> files) {
   /** A backup holds raw storage entries, so it has the version of the stored formats. */
   static final int FORMAT_VERSION = FormatVersions.LATEST_VERSION;
+
+  private static final int FIRST_VERSION_WITH_SHARD_MAP = 5;
 
   static final String FILE_NAME = "manifest.json";
 
   private static final ObjectMapper JSON =
       new ObjectMapper()
+          .addMixIn(ShardMap.class, ShardMapProperties.class)
           .enable(
               DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES,
               DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+
+  @JsonIncludeProperties({"version", "ranges", "usesPartitionKeys"})
+  private interface ShardMapProperties {}
 
   public record FileSummary(long byteCount, String sha256) {}
 
@@ -52,8 +60,7 @@ public record BackupManifest(
   }
 
   int[] listGroupIds() {
-    return IntStream.concat(IntStream.range(0, shardCount), IntStream.of(Frame.CONTROL_GROUP_ID))
-        .toArray();
+    return shardMap.listGroupIds().stream().mapToInt(Integer::intValue).toArray();
   }
 
   void writeTo(Path directory) throws IOException {
@@ -75,11 +82,21 @@ public record BackupManifest(
             "%s has formatVersion %d, but this program reads only versions 1 to %d"
                 .formatted(file, version, FORMAT_VERSION));
       }
+      if (version < FIRST_VERSION_WITH_SHARD_MAP) {
+        int shardCount = document.path("shardCount").asInt();
+        if (shardCount < 1 || shardCount > Frame.MAX_SHARD_COUNT) {
+          throw new IOException("%s is damaged: it has shardCount %d".formatted(file, shardCount));
+        }
+        ((ObjectNode) document)
+            .<ObjectNode>set(
+                "shardMap", JSON.valueToTree(ShardMap.createUniform(shardCount, false)))
+            .remove("shardCount");
+      }
       BackupManifest manifest = JSON.treeToValue(document, BackupManifest.class);
-      if (manifest.shardCount < 1 || manifest.files.size() != manifest.shardCount + 1) {
+      if (manifest.files.size() != manifest.shardMap.getShardCount() + 1) {
         throw new IOException(
             "%s is damaged: it lists %d files for %d shards"
-                .formatted(file, manifest.files.size(), manifest.shardCount));
+                .formatted(file, manifest.files.size(), manifest.shardMap.getShardCount()));
       }
       return manifest;
     } catch (JsonProcessingException error) {

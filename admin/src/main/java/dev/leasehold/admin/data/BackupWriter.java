@@ -60,13 +60,13 @@ public final class BackupWriter {
       // The control group is read after the cut, so it has every release that an object names.
       copyGroup.runOnShard(Frame.CONTROL_GROUP_ID);
       cut.runOnAllShards(copyGroup);
-      new BackupManifest(BackupManifest.FORMAT_VERSION, time, cut.getShardCount(), files)
+      new BackupManifest(BackupManifest.FORMAT_VERSION, time, cut.getShardMap(), files)
           .writeTo(directory);
       DurableFiles.syncPath(directory);
       DurableFiles.syncPath(directory.resolve(".."));
       return new Result(
           time,
-          cut.getShardCount(),
+          cut.getShardMap().getShardCount(),
           files.values().stream().mapToLong(BackupManifest.FileSummary::byteCount).sum(),
           cut.getHoldMillis());
     } catch (AdminException error) {

@@ -1,12 +1,16 @@
 package dev.leasehold.admin.data;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.leasehold.object.bulk.CheckedBatch;
 import dev.leasehold.object.bulk.ImportBatch;
 import dev.leasehold.object.bulk.ImportRelease;
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import java.util.List;
+import java.util.Map;
 
 /**
  * One binary admin route, with the types of its request and response. Every one is safe to repeat.
@@ -18,7 +22,7 @@ public record DataRoute<Q, R>(String name, Codec<Q> requestCodec, Codec<R> respo
    * @param activeRelease as of just before the cut
    */
   public record Cut(
-      long id, int shardCount, long holdMillis, long eventNumberOffset, int activeRelease) {}
+      long id, ShardMap shardMap, long holdMillis, long eventNumberOffset, int activeRelease) {}
 
   public record ActiveRelease(int number) {}
 
@@ -35,8 +39,12 @@ public record DataRoute<Q, R>(String name, Codec<Q> requestCodec, Codec<R> respo
 
   public record ClusterTime(long timeMillis) {}
 
-  /** The size of the largest record that each shard accepts, indexed by shard ID. */
-  public record RecordLimits(List<Long> maxBytesByShard) {}
+  /** The size of the largest record that each shard accepts, by shard ID. */
+  public record RecordLimits(ShardMap shardMap, Map<Integer, Long> maxBytesByShard) {
+    public long getMaxBytes(String objectId) {
+      return requireNonNull(maxBytesByShard.get(shardMap.getShardId(objectId)));
+    }
+  }
 
   /** What a cluster adopts once from the runtime file whose digest is {@code exportDigest}. */
   public record ExportedSettings(

@@ -112,7 +112,7 @@ public final class Exporter {
     PriorityQueue<WorldCut.ObjectCursor> cursors =
         new PriorityQueue<>(
             Comparator.comparing(WorldCut.ObjectCursor::getKey, Arrays::compareUnsigned));
-    for (int shardId = 0; shardId < cut.getShardCount(); shardId++) {
+    for (int shardId : cut.getShardMap().getShardIds()) {
       WorldCut.ObjectCursor cursor = cut.openObjects(shardId);
       if (cursor.moveNext()) {
         cursors.add(cursor);

@@ -11,7 +11,6 @@ import dev.leasehold.object.bulk.CheckedBatch;
 import dev.leasehold.object.bulk.ImportBatch;
 import dev.leasehold.object.bulk.ObjectHistory;
 import dev.leasehold.protocol.CallIds;
-import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.shard.CallIdPeriod;
 import dev.leasehold.protocol.shard.ShardRequest;
@@ -164,10 +163,8 @@ public final class Importer {
 
   /** Compares lower bounds with the limits, so it refuses no object that its shard would accept. */
   private void checkRecordSizes() throws IOException, InterruptedException {
-    List<Long> limits =
-        client
-            .sendRequest(DataRoute.READ_RECORD_LIMITS, new ShardResponse.Done())
-            .maxBytesByShard();
+    DataRoute.RecordLimits limits =
+        client.sendRequest(DataRoute.READ_RECORD_LIMITS, new ShardResponse.Done());
     for (CheckedLines batch : unwrittenBatches.values()) {
       for (Entry entry : batch.entries()) {
         String objectId = entry.line.id();
@@ -175,7 +172,7 @@ public final class Importer {
             LineConverter.isSentInParts(
                 entry.lineBytes, index.getInventory(objectId).stream().map(item -> item.line.id()));
         int byteCount = isSentInParts ? entry.line.timerBytes() : entry.line.recordBytes();
-        long maxBytes = limits.get(ObjectIds.getShardId(objectId, limits.size()));
+        long maxBytes = limits.getMaxBytes(objectId);
         if (byteCount > maxBytes) {
           throw entry.createError(
               "%s needs a record of at least %d bytes; the store nodes' heaps allow %d. Give them larger heaps"

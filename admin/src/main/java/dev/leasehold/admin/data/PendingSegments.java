@@ -33,7 +33,7 @@ final class PendingSegments {
   }
 
   void readWrites(WorldCut cut) throws IOException, InterruptedException {
-    for (int shardId = 0; shardId < cut.getShardCount(); shardId++) {
+    for (int shardId : cut.getShardMap().getShardIds()) {
       byte[] lastKey = {};
       do {
         ShardResponse.SegmentWritePage page = cut.readSegmentWrites(shardId, lastKey);

@@ -56,7 +56,7 @@ public final class Restorer {
     if (!Files.exists(staged)) {
       return requestedCount == null ? defaultCount : requestedCount;
     }
-    int shardCount = BackupManifest.readFrom(staged).shardCount();
+    int shardCount = BackupManifest.readFrom(staged).shardMap().getShardCount();
     if (requestedCount != null && requestedCount != shardCount) {
       throw new IllegalArgumentException(
           "--shards is %d, but the backup has %d; only export and import change the shard count"
@@ -117,7 +117,7 @@ public final class Restorer {
             name,
             dataDirectory,
             clusterId,
-            backup.getManifest().shardCount(),
+            backup.getManifest().shardMap().getShardCount(),
             storeAddresses,
             storeAddresses.getOrDefault(name, ""),
             null,
@@ -126,6 +126,7 @@ public final class Restorer {
     try {
       StoreSeeder.seedCluster(
           config,
+          backup.getManifest().shardMap(),
           (groupId, writer) -> {
             progressListener.accept("Restoring " + BackupManifest.getFileName(groupId));
             try {

@@ -110,7 +110,7 @@ public final class RuntimeFile {
     data.write(HEADER);
     data.write(linesDigest);
     Set<CallIdPeriod> expiredPeriods = new LinkedHashSet<>();
-    for (int shardId = 0; shardId < cut.getShardCount(); shardId++) {
+    for (int shardId : cut.getShardMap().getShardIds()) {
       byte[] lastKey = {};
       do {
         ShardResponse.RuntimeRecordPage page = cut.readRuntimeRecords(shardId, lastKey);

@@ -6,12 +6,12 @@ import static java.util.Objects.requireNonNull;
 import dev.leasehold.admin.client.AdminClient;
 import dev.leasehold.admin.client.AdminException;
 import dev.leasehold.admin.concurrent.TaskGroup;
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.shard.ObjectImage;
 import dev.leasehold.protocol.shard.ShardResponse;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.Iterator;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -90,8 +90,8 @@ final class WorldCut implements AutoCloseable {
             new ShardResponse.Done());
   }
 
-  int getShardCount() {
-    return cut.shardCount();
+  ShardMap getShardMap() {
+    return cut.shardMap();
   }
 
   DataRoute.EventNumbering getEventNumbering() {
@@ -143,8 +143,8 @@ final class WorldCut implements AutoCloseable {
 
   /** Runs {@code task} for all shards in parallel. */
   void runOnAllShards(ShardTask task) throws IOException, InterruptedException {
-    try (TaskGroup tasks = new TaskGroup(getShardCount())) {
-      for (int shardId : IntStream.range(0, getShardCount()).toArray()) {
+    try (TaskGroup tasks = new TaskGroup(getShardMap().getShardCount())) {
+      for (int shardId : getShardMap().getShardIds()) {
         tasks.submitTask(() -> task.runOnShard(shardId));
       }
       tasks.awaitTasks();

@@ -3,7 +3,7 @@ package dev.leasehold.benchmark.store;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.benchmark.load.Parallel;
-import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.transport.ClusterRouter;
@@ -15,7 +15,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** Blocking administrative requests to the shards' leaders, which need no gateway. */
 final class ShardClient {
@@ -24,24 +23,23 @@ final class ShardClient {
   private static final int IMPORT_CONCURRENCY = 4;
 
   private final ClusterRouter router;
-  private final int shardCount;
+  private final ShardMap shardMap;
 
   /** Starts {@code router}, and waits for a leader. */
   ShardClient(ClusterRouter router) {
     this.router = router;
     router.start();
     sendRequest(0, new ShardRequest.GetStatus());
-    shardCount = requireNonNull(router.getCluster()).shardCount();
+    shardMap = requireNonNull(router.getCluster()).shardMap();
   }
 
   int getShardCount() {
-    return shardCount;
+    return shardMap.getShardCount();
   }
 
   long sumStatuses(ToLongFunction<ShardResponse.Status> value) {
-    return IntStream.range(0, shardCount)
-        .mapToObj(
-            shardId -> (ShardResponse.Status) sendRequest(shardId, new ShardRequest.GetStatus()))
+    return shardMap.getShardIds().stream()
+        .map(shardId -> (ShardResponse.Status) sendRequest(shardId, new ShardRequest.GetStatus()))
         .mapToLong(value)
         .sum();
   }
@@ -50,8 +48,8 @@ final class ShardClient {
   List<String> listLeaderAddresses() {
     return CompletableFuture.supplyAsync(
             () ->
-                IntStream.range(0, shardCount)
-                    .mapToObj(shardId -> Objects.toString(router.getLeaderAddress(shardId)))
+                shardMap.getShardIds().stream()
+                    .map(shardId -> Objects.toString(router.getLeaderAddress(shardId)))
                     .distinct()
                     .toList(),
             router.getLoop())
@@ -61,7 +59,7 @@ final class ShardClient {
   /** Creates those of the world's objects that do not exist. */
   void importWorld(SyntheticWorld world) {
     world.getObjectIds().stream()
-        .collect(Collectors.groupingBy(id -> ObjectIds.getShardId(id, shardCount)))
+        .collect(Collectors.groupingBy(shardMap::getShardId))
         .forEach(
             (shardId, ids) ->
                 Parallel.forEachIndex(

@@ -75,7 +75,7 @@ public final class RestoreCommand implements Callable<Integer> {
         JsonNodeFactory.instance
             .objectNode()
             .put("time", manifest.time())
-            .put("shardCount", manifest.shardCount());
+            .put("shardCount", manifest.shardMap().getShardCount());
     String nextStep;
     if (name == null) {
       Restorer.stageBackup(backup, dataDirectory, keptKeyIds);
@@ -93,7 +93,7 @@ public final class RestoreCommand implements Callable<Integer> {
       result.put("clusterId", clusterId);
       nextStep =
           "Create new credentials, and start every store node with --cluster-id %s --shards %d, without --bootstrap."
-              .formatted(clusterId, manifest.shardCount());
+              .formatted(clusterId, manifest.shardMap().getShardCount());
     }
     String keysNote =
         !keptKeyIds.isEmpty()

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.protocol.ErrorCode;
-import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.control.ControlChange;
 import dev.leasehold.protocol.control.ControlRequest;
 import dev.leasehold.protocol.control.ControlResponse;
@@ -23,7 +23,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,8 +49,8 @@ public class ClusterAccess {
     return control;
   }
 
-  public int getShardCount() {
-    return control.getShardCount();
+  public ShardMap getShardMap() {
+    return control.getShardMap();
   }
 
   /** Returns the URLs of all registered workers, including those that are down. */
@@ -97,8 +96,8 @@ public class ClusterAccess {
 
   List<ShardResponse.Status> fetchShardStatuses() {
     List<CompletableFuture<ShardResponse>> responses =
-        IntStream.range(0, getShardCount())
-            .mapToObj(shardId -> sendToShard(shardId, new ShardRequest.GetStatus()))
+        getShardMap().getShardIds().stream()
+            .map(shardId -> sendToShard(shardId, new ShardRequest.GetStatus()))
             .toList();
     return responses.stream()
         .map(response -> (ShardResponse.Status) awaitResult(response))
@@ -108,8 +107,7 @@ public class ClusterAccess {
   /** Sends a request that changes {@code objectId} to that object's shard. */
   void changeObject(String objectId, ShardRequest request) {
     awaitResult(
-        sendToShard(ObjectIds.getShardId(objectId, getShardCount()), request),
-        ErrorCode.OUTCOME_UNKNOWN);
+        sendToShard(getShardMap().getShardId(objectId), request), ErrorCode.OUTCOME_UNKNOWN);
   }
 
   private CompletableFuture<ShardResponse> sendToShard(int shardId, ShardRequest request) {

@@ -11,7 +11,6 @@ import dev.leasehold.gateway.http.RouteRequest;
 import dev.leasehold.gateway.http.RouteResponse;
 import dev.leasehold.gateway.http.Routes;
 import dev.leasehold.protocol.ErrorCode;
-import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.object.DeadLetterContent;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ObjectRequest;
@@ -151,7 +150,7 @@ final class DeadLetterRoutes {
   private DeadLetter findLetter(@Nullable String letterId) {
     String text = RequestChecks.requireField(letterId, "id");
     LetterId id = parseId(text);
-    int shardId = ObjectIds.getShardId(id.objectId(), cluster.getShardCount());
+    int shardId = cluster.getShardMap().getShardId(id.objectId());
     return cluster
         .queryShard(
             shardId,

@@ -16,9 +16,9 @@ final class QueuedRequests {
   static Optional<QueuedRequest> findRequest(ClusterAccess cluster, List<String> methods) {
 
     // A message can move once, from an outbox to a shard that was searched earlier.
-    int shardCount = cluster.getShardCount();
-    return IntStream.range(0, 2 * shardCount - 1)
-        .mapToObj(index -> searchShard(cluster, index % shardCount, methods))
+    List<Integer> shardIds = cluster.getShardMap().getShardIds();
+    return IntStream.range(0, 2 * shardIds.size() - 1)
+        .mapToObj(index -> searchShard(cluster, shardIds.get(index % shardIds.size()), methods))
         .flatMap(Optional::stream)
         .findFirst();
   }

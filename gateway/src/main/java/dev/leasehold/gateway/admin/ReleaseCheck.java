@@ -485,7 +485,7 @@ final class ReleaseCheck {
 
   private long getOrFetchMaxTurnBytes(String objectId) {
     return maxTurnBytesByShard.computeIfAbsent(
-        ObjectIds.getShardId(objectId, cluster.getShardCount()),
+        cluster.getShardMap().getShardId(objectId),
         shardId ->
             cluster
                 .queryShard(shardId, new ShardRequest.GetStatus(), ShardResponse.Status.class)

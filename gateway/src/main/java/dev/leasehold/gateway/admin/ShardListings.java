@@ -77,7 +77,7 @@ final class ShardListings {
    */
   private <T> List<T> mergePages(PageReader<T> reader, Comparator<T> order, int limit) {
     List<T> merged = List.of();
-    for (int shardId = 0; shardId < cluster.getShardCount(); shardId++) {
+    for (int shardId : cluster.getShardMap().getShardIds()) {
       List<T> rows = new ArrayList<>();
       boolean hasMore = true;
       while (hasMore && rows.size() < limit) {

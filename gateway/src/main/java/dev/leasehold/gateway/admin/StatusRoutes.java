@@ -54,8 +54,8 @@ final class StatusRoutes {
   private ObjectNode describeCluster() {
     ClusterRouter router = control.getRouter();
     List<CompletableFuture<ShardResponse>> responses =
-        IntStream.range(0, cluster.getShardCount())
-            .mapToObj(
+        cluster.getShardMap().getShardIds().stream()
+            .map(
                 id ->
                     router
                         .sendShardRequest(id, new ShardRequest.GetStatus(), STATUS_TIMEOUT)

@@ -1,6 +1,5 @@
 package dev.leasehold.gateway.admin;
 
-import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.release.RuntimeTypes;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.ObjectHeader;
@@ -76,9 +75,7 @@ final class StoredObjects {
         .flatMap(
             page ->
                 page.stream()
-                    .collect(
-                        Collectors.groupingBy(
-                            objectId -> ObjectIds.getShardId(objectId, cluster.getShardCount())))
+                    .collect(Collectors.groupingBy(cluster.getShardMap()::getShardId))
                     .entrySet()
                     .stream())
         .flatMap(shard -> readFromShard(shard.getKey(), new ArrayList<>(shard.getValue())));

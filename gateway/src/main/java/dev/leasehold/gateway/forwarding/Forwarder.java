@@ -1,8 +1,10 @@
 package dev.leasehold.gateway.forwarding;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.protocol.ErrorCode;
-import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ObjectRequest;
 import dev.leasehold.protocol.shard.CallKey;
@@ -15,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Forwards one event loop's calls and subscriptions to the shard leaders. It is single-threaded and
@@ -30,6 +33,7 @@ public final class Forwarder implements Link.Listener {
   private final IntPredicate leaseCheck;
   private final List<ShardCalls> shardCalls = new ArrayList<>();
   private final List<ShardSubscriptions> shardSubscriptions = new ArrayList<>();
+  private @Nullable ShardMap shardMap;
   private final CallBudget budget = new CallBudget();
   private WorldView world = WorldView.INITIAL;
   private int subscriptionCount;
@@ -40,9 +44,10 @@ public final class Forwarder implements Link.Listener {
     this.leaseCheck = leaseCheck;
   }
 
-  /** Learns the shard count, and returns the listener for the shard links. */
+  /** Learns the shard map, and returns the listener for the shard links. */
   public Link.Listener joinCluster(LinkMessage.Welcome cluster) {
-    for (int shardId = 0; shardId < cluster.shardCount(); shardId++) {
+    shardMap = cluster.shardMap();
+    for (int shardId = 0; shardId < shardMap.getShardIdLimit(); shardId++) {
       ShardCalls calls = new ShardCalls(shardId, loop, () -> world, leaseCheck, budget);
       shardCalls.add(calls);
       shardSubscriptions.add(new ShardSubscriptions(shardId, loop, calls::isCutOff));
@@ -180,7 +185,7 @@ public final class Forwarder implements Link.Listener {
   }
 
   private int getShardId(String objectId) {
-    return ObjectIds.getShardId(objectId, shardCalls.size());
+    return requireNonNull(shardMap).getShardId(objectId);
   }
 
   private static ObjectReply.Failure createNotConnectedFailure() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.control.ControlRequest;
 import dev.leasehold.protocol.control.ControlResponse;
 import dev.leasehold.protocol.release.Release;
@@ -217,8 +218,8 @@ class ReleaseCheckTest {
     }
 
     @Override
-    public int getShardCount() {
-      return 1;
+    public ShardMap getShardMap() {
+      return ShardMap.createUniform(1, false);
     }
 
     @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.leasehold.gateway.ManualLoop;
 import dev.leasehold.gateway.TestWorlds;
 import dev.leasehold.gateway.json.Arguments;
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.auth.Role;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.shard.CallKey;
@@ -46,7 +47,8 @@ class AdmissionLimitTest {
 
   @BeforeEach
   void connect() {
-    forwarder.joinCluster(new LinkMessage.Welcome(1, "test", 1, List.of()));
+    forwarder.joinCluster(
+        new LinkMessage.Welcome(1, "test", ShardMap.createUniform(1, false), List.of()));
     forwarder.updateWorld(TestWorlds.createWorld(1));
     forwarder.onLinkOpened(
         0, message -> ((GatewayMessage.Calls) message).requests().forEach(this::serveRequest));

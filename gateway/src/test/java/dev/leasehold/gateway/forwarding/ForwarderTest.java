@@ -7,6 +7,7 @@ import dev.leasehold.gateway.ManualLoop;
 import dev.leasehold.gateway.TestWorlds;
 import dev.leasehold.gateway.json.Arguments;
 import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.auth.Role;
 import dev.leasehold.protocol.object.ObjectEvent;
 import dev.leasehold.protocol.object.ObjectReply;
@@ -41,7 +42,8 @@ class ForwarderTest {
 
   @BeforeEach
   void connect() {
-    forwarder.joinCluster(new LinkMessage.Welcome(1, "test", 1, List.of()));
+    forwarder.joinCluster(
+        new LinkMessage.Welcome(1, "test", ShardMap.createUniform(1, false), List.of()));
     forwarder.updateWorld(TestWorlds.createWorld(1));
     openLink();
   }

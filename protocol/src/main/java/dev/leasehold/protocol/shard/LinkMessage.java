@@ -1,5 +1,6 @@
 package dev.leasehold.protocol.shard;
 
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.codec.Tag;
 import java.util.List;
 
@@ -8,9 +9,10 @@ import java.util.List;
  * leader. It loses messages only by closing.
  */
 public sealed interface LinkMessage extends Message {
-  /** The store node's first message, repeated whenever {@code storeAddresses} changes. */
+  /** The store node's first message, repeated whenever its content changes. */
   @Tag(1)
-  record Welcome(int protocolVersion, String clusterId, int shardCount, List<String> storeAddresses)
+  record Welcome(
+      int protocolVersion, String clusterId, ShardMap shardMap, List<String> storeAddresses)
       implements LinkMessage {}
 
   /** The sender leads the frame's group. The client opens a link to the highest term. */

@@ -135,7 +135,7 @@ final class CutRoutes {
         shards.sendToAllShards(new ShardRequest.ResumeChannels(cutId), LEADER_TIMEOUT);
         return new DataRoute.Cut(
             cutId,
-            cluster.getShardCount(),
+            cluster.getShardMap(),
             TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
             status.settings().eventNumberOffset(),
             status.settings().activeRelease());
@@ -171,7 +171,7 @@ final class CutRoutes {
   }
 
   private ShardResponse readShard(int shardId, ShardRequest request) {
-    if (shardId < 0 || shardId >= cluster.getShardCount()) {
+    if (!cluster.getShardMap().hasShard(shardId)) {
       throw new ApiException(ErrorCode.INVALID_REQUEST, "the cluster has no shard " + shardId);
     }
     return shards.sendToShard(shardId, request);

@@ -9,6 +9,7 @@ import dev.leasehold.object.bulk.CheckedBatch;
 import dev.leasehold.object.bulk.ImportBatch;
 import dev.leasehold.object.bulk.ImportRelease;
 import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.control.ControlChange;
 import dev.leasehold.protocol.object.ObjectRequest;
 import dev.leasehold.protocol.release.Release;
@@ -24,9 +25,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** Converts batches of import lines and passes the objects to their shards. */
 final class ImportRoutes {
@@ -219,11 +220,13 @@ final class ImportRoutes {
   }
 
   private DataRoute.RecordLimits fetchRecordLimits() {
-    return new DataRoute.RecordLimits(
-        IntStream.range(0, cluster.getShardCount())
-            .mapToObj(shardId -> shards.sendToShard(shardId, new ShardRequest.GetStatus()))
-            .map(status -> ((ShardResponse.Status) status).maxTurnBytes())
-            .toList());
+    ShardMap shardMap = cluster.getShardMap();
+    Map<Integer, Long> maxBytesByShard = new TreeMap<>();
+    for (int shardId : shardMap.getShardIds()) {
+      ShardResponse status = shards.sendToShard(shardId, new ShardRequest.GetStatus());
+      maxBytesByShard.put(shardId, ((ShardResponse.Status) status).maxTurnBytes());
+    }
+    return new DataRoute.RecordLimits(shardMap, maxBytesByShard);
   }
 
   private ImportRelease selectRelease(ImportBatch batch) {

@@ -3,7 +3,6 @@ package dev.leasehold.server.data;
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.gateway.admin.ClusterAccess;
 import dev.leasehold.protocol.ErrorCode;
-import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import java.time.Duration;
@@ -13,7 +12,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * Blocking requests to shard leaders, for route handlers. A failure is thrown as an {@link
@@ -34,15 +32,14 @@ final class ShardRequests {
 
   List<ShardResponse> sendToAllShards(ShardRequest request, Duration timeout) {
     return sendRequests(
-        IntStream.range(0, cluster.getShardCount())
-            .boxed()
+        cluster.getShardMap().getShardIds().stream()
             .collect(Collectors.toMap(shardId -> shardId, _ -> request)),
         timeout);
   }
 
   /** Does not wait for the responses, and ignores failures. */
   void notifyAllShards(ShardRequest request, Duration timeout) {
-    for (int shardId = 0; shardId < cluster.getShardCount(); shardId++) {
+    for (int shardId : cluster.getShardMap().getShardIds()) {
       cluster.getControl().getRouter().sendShardRequest(shardId, request, timeout);
     }
   }
@@ -56,8 +53,7 @@ final class ShardRequests {
         values.stream()
             .collect(
                 Collectors.groupingBy(
-                    value ->
-                        ObjectIds.getShardId(getObjectId.apply(value), cluster.getShardCount()),
+                    value -> cluster.getShardMap().getShardId(getObjectId.apply(value)),
                     Collectors.collectingAndThen(Collectors.toList(), createRequest)));
     return sendRequests(requests, DEFAULT_TIMEOUT);
   }

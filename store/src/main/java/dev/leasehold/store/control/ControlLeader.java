@@ -1,6 +1,7 @@
 package dev.leasehold.store.control;
 
 import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.auth.Role;
 import dev.leasehold.protocol.auth.TokenKey;
 import dev.leasehold.protocol.codec.DecodingException;
@@ -69,7 +70,7 @@ final class ControlLeader implements Leader {
   private final List<Runnable> deferredRequests = new ArrayList<>();
 
   ControlLeader(
-      ControlStateMachine machine, ReplicatedLog log, ClusterRouter router, int shardCount) {
+      ControlStateMachine machine, ReplicatedLog log, ClusterRouter router, ShardMap shardMap) {
     this.machine = machine;
     this.state = machine.getState();
     this.log = log;
@@ -78,7 +79,7 @@ final class ControlLeader implements Leader {
     this.publisher =
         new SettingsPublisher(
             router,
-            shardCount,
+            shardMap,
             newer -> {
               awaitShardSettings();
               proposeOwnChange(new ControlChange.AdoptSettings(newer, loop.getTimeMillis()));

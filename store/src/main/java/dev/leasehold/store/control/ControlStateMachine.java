@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.auth.TokenKey;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.codec.DecodingException;
@@ -50,7 +51,7 @@ public final class ControlStateMachine implements StateMachine {
 
   private record NodeTable(Map<String, NodeInfo> nodes) {}
 
-  private final int shardCount;
+  private final ShardMap shardMap;
   private final Supplier<ClusterRouter> routerFactory;
   private final BooleanSupplier isDataLossAccepted;
   private final ControlState state;
@@ -66,12 +67,12 @@ public final class ControlStateMachine implements StateMachine {
 
   /** {@code routerFactory} returns a new router, not yet started, on the group's loop. */
   public ControlStateMachine(
-      int shardCount,
+      ShardMap shardMap,
       Supplier<ClusterRouter> routerFactory,
       BooleanSupplier isDataLossAccepted,
       StorageView view) {
     this.isDataLossAccepted = isDataLossAccepted;
-    this.shardCount = shardCount;
+    this.shardMap = shardMap;
     this.routerFactory = routerFactory;
     this.view = view;
     byte[] savedState = view.get(STATE_KEY);
@@ -223,7 +224,7 @@ public final class ControlStateMachine implements StateMachine {
 
   @Override
   public Leader startLeader(ReplicatedLog log) {
-    leader = new ControlLeader(this, log, routerFactory.get(), shardCount);
+    leader = new ControlLeader(this, log, routerFactory.get(), shardMap);
     leader.start();
     return leader;
   }

@@ -1,5 +1,6 @@
 package dev.leasehold.store.control;
 
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.protocol.shard.WorldSettings;
@@ -25,10 +26,10 @@ final class SettingsPublisher {
   private boolean isStopped;
 
   SettingsPublisher(
-      ClusterRouter router, int shardCount, Consumer<WorldSettings> newerSettingsListener) {
+      ClusterRouter router, ShardMap shardMap, Consumer<WorldSettings> newerSettingsListener) {
     this.newerSettingsListener = newerSettingsListener;
     this.router = router;
-    this.committedVersions = new long[shardCount];
+    this.committedVersions = new long[shardMap.getShardIdLimit()];
   }
 
   void publishSettings(WorldSettings latest) {

@@ -1,5 +1,6 @@
 package dev.leasehold.store.group;
 
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.codec.DecodingException;
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.protocol.shard.LinkMessage;
@@ -32,20 +33,20 @@ public final class StoreServer {
   private LinkMessage.Welcome welcome;
 
   public StoreServer(
-      EventLoop loop, String clusterId, int shardCount, List<String> storeAddresses) {
-    this(loop, clusterId, shardCount, storeAddresses, InputBudget.createUnlimited());
+      EventLoop loop, String clusterId, ShardMap shardMap, List<String> storeAddresses) {
+    this(loop, clusterId, shardMap, storeAddresses, InputBudget.createUnlimited());
   }
 
   public StoreServer(
       EventLoop loop,
       String clusterId,
-      int shardCount,
+      ShardMap shardMap,
       List<String> storeAddresses,
       InputBudget inputBudget) {
     this.inputBudget = inputBudget;
     this.loop = loop;
     this.welcome =
-        new LinkMessage.Welcome(Frame.PROTOCOL_VERSION, clusterId, shardCount, storeAddresses);
+        new LinkMessage.Welcome(Frame.PROTOCOL_VERSION, clusterId, shardMap, storeAddresses);
   }
 
   public void addGroup(GroupHost group) {
@@ -63,10 +64,7 @@ public final class StoreServer {
         () -> {
           welcome =
               new LinkMessage.Welcome(
-                  Frame.PROTOCOL_VERSION,
-                  welcome.clusterId(),
-                  welcome.shardCount(),
-                  storeAddresses);
+                  Frame.PROTOCOL_VERSION, welcome.clusterId(), welcome.shardMap(), storeAddresses);
           connections.forEach(connection -> Link.create(connection, 0, 0).send(welcome));
         });
   }

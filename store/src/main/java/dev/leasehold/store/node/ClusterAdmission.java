@@ -34,7 +34,7 @@ final class ClusterAdmission {
    */
   boolean admitPeer(NodeStatus peer, boolean isServing) {
     if (peer.clusterId().equals(config.clusterId())
-        && peer.shardCount() == config.shardCount()
+        && peer.shardMap().getShardCount() == config.shardCount()
         && !peer.name().equals(config.name())) {
       refusedNames.remove(peer.name());
       return true;
@@ -46,7 +46,7 @@ final class ClusterAdmission {
                   peer.name(),
                   peer.address(),
                   peer.clusterId(),
-                  peer.shardCount(),
+                  peer.shardMap().getShardCount(),
                   config.name(),
                   config.clusterId(),
                   config.shardCount());

@@ -1,6 +1,7 @@
 package dev.leasehold.store.node;
 
 import dev.leasehold.protocol.FormatVersions;
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.codec.Added;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.shard.Frame;
@@ -38,6 +39,7 @@ public final class DataDirectory implements AutoCloseable {
   private static final String HEAP_SIZES_FILE = "heap-sizes";
 
   private static final String INCARNATIONS_FILE = "incarnations";
+  private static final String SHARD_MAP_FILE = "shard-map";
   private static final String LOST_NODES_FILE = "lost-nodes";
   private static final String GROUPS_DIRECTORY = "groups";
   private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
@@ -45,6 +47,7 @@ public final class DataDirectory implements AutoCloseable {
   private static final Codec<HeapSizes> HEAP_SIZES_CODEC = Codec.of(HeapSizes.class);
   private static final Codec<SavedIncarnations> INCARNATIONS_CODEC =
       Codec.of(SavedIncarnations.class);
+  private static final Codec<ShardMap> SHARD_MAP_CODEC = Codec.of(ShardMap.class);
   private static final Codec<LostNodes> LOST_NODES_CODEC = Codec.of(LostNodes.class);
 
   private final StoreNodeConfig config;
@@ -55,6 +58,7 @@ public final class DataDirectory implements AutoCloseable {
   private final List<StoreMember> savedMembers;
   private final Set<String> lostNames;
   private volatile boolean isDataLossAccepted;
+  private volatile ShardMap shardMap;
 
   record Identity(
       String clusterId,
@@ -106,6 +110,7 @@ public final class DataDirectory implements AutoCloseable {
           root,
           corruptCopies.addCopy(root.resolve(GROUPS_DIRECTORY)));
     }
+    shardMap = readShardMap();
     savedMembers = identity == null ? List.of() : readHeapSizes(identity.members());
     if (identity != null) {
       if (identity.formatVersion() > versions.getLatestVersion()) {
@@ -168,7 +173,7 @@ public final class DataDirectory implements AutoCloseable {
   }
 
   private void requireEveryReplica() throws IOException {
-    for (int groupId : config.listGroupIds()) {
+    for (int groupId : shardMap.listGroupIds()) {
       if (!ReplicaFiles.hasSnapshot(getReplicaDirectory(groupId))) {
         throw new CorruptDataException(
             getReplicaDirectory(groupId)
@@ -186,6 +191,19 @@ public final class DataDirectory implements AutoCloseable {
       LOGGER.error("{}", error.getMessage());
       return null;
     }
+  }
+
+  private ShardMap readShardMap() throws IOException {
+    byte[] content =
+        DurableFiles.readChecked(root.resolve(GROUPS_DIRECTORY).resolve(SHARD_MAP_FILE));
+    return content == null
+        ? ShardMap.createUniform(config.shardCount(), false)
+        : SHARD_MAP_CODEC.decode(content);
+  }
+
+  /** Returns the latest map that this node knows. Thread-safe. */
+  public ShardMap getShardMap() {
+    return shardMap;
   }
 
   /** Returns {@code members} with their saved heap sizes. Peers repeat those of a damaged file. */
@@ -292,15 +310,17 @@ public final class DataDirectory implements AutoCloseable {
   /** Atomically creates the first replica of every group, each with this node among its voters. */
   public synchronized void createCluster(
       List<StoreMember> members,
+      ShardMap initialMap,
       DatabaseOptions options,
       BiConsumer<Integer, StorageWriter> initialState)
       throws IOException {
     if (Files.exists(root.resolve(GROUPS_DIRECTORY))) {
       throw new IOException(root + " already holds a cluster's data");
     }
+    shardMap = initialMap;
     Path staging = createTemporaryDirectory();
-    ReplicaPlacement placement = new ReplicaPlacement(config.listGroupIds(), members);
-    for (int groupId : config.listGroupIds()) {
+    ReplicaPlacement placement = new ReplicaPlacement(shardMap.listGroupIds(), members);
+    for (int groupId : shardMap.listGroupIds()) {
       List<String> voters = new ArrayList<>(placement.getReplicaNames(groupId));
       if (!voters.contains(config.name())) {
         voters.set(voters.size() - 1, config.name());
@@ -320,6 +340,7 @@ public final class DataDirectory implements AutoCloseable {
   }
 
   private void writeIdentity(Path directory, List<StoreMember> members) throws IOException {
+    DurableFiles.writeChecked(directory.resolve(SHARD_MAP_FILE), SHARD_MAP_CODEC.encode(shardMap));
     DurableFiles.writeChecked(
         directory.resolve(HEAP_SIZES_FILE),
         HEAP_SIZES_CODEC.encode(

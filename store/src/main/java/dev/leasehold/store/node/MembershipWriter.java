@@ -1,5 +1,6 @@
 package dev.leasehold.store.node;
 
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.store.StoreNodeConfig;
 import dev.leasehold.store.peer.PeerMessage.NodeStatus;
 import dev.leasehold.store.peer.PeerTransport;
@@ -99,7 +100,11 @@ final class MembershipWriter {
                       config.clusterId(),
                       config.shardCount(),
                       membership.getReplicaCount());
-                  directory.createCluster(members, context.databaseOptions(), (_, _) -> {});
+                  directory.createCluster(
+                      members,
+                      ShardMap.createUniform(config.shardCount(), false),
+                      context.databaseOptions(),
+                      (_, _) -> {});
                 } else if (!members.equals(savedMembers)) {
                   directory.saveMembers(members);
                 } else {
@@ -141,7 +146,7 @@ final class MembershipWriter {
   }
 
   private boolean hasLostVoter(NodeStatus status) {
-    return config.listGroupIds().stream()
+    return directory.getShardMap().listGroupIds().stream()
         .anyMatch(
             groupId -> {
               ReplicaStatus local = status.findReplica(groupId);

@@ -90,19 +90,20 @@ public final class NodeCoordinator implements PeerTransport.Handler {
     this.fatalErrorHandler = fatalErrorHandler;
     transport = new PeerTransport(loop, network, this);
     diskSpace = new DiskSpace(config.dataDirectory(), resources.getBlockingExecutor());
+    int shardCount = directory.getShardMap().getShardCount();
     context =
         new ReplicaContext(
             config.name(),
             transport,
             resources.getDatabaseOptions(),
             resources.getBlockingExecutor(),
-            config.checkpointLogBytes() / config.shardCount(),
-            () -> diskSpace.getFreeBytes() / config.shardCount(),
-            heapBytes / config.shardCount(),
+            config.checkpointLogBytes() / shardCount,
+            () -> diskSpace.getFreeBytes() / shardCount,
+            heapBytes / shardCount,
             () -> placedMembers);
     membership = new Membership(config, heapBytes, directory.getSavedMembers());
     directory.getLostNames().forEach(membership::removeMember);
-    leaderStability = new LeaderStability(config.listGroupIds());
+    leaderStability = new LeaderStability(directory.getShardMap().listGroupIds());
     admission = new ClusterAdmission(config, fatalErrorHandler);
     incarnations =
         new Incarnations(config.name(), directory.readIncarnations(), loop.getNanoTime());
@@ -110,7 +111,9 @@ public final class NodeCoordinator implements PeerTransport.Handler {
         new MembershipWriter(config, directory, context, membership, admission, fatalErrorHandler);
     reconciler =
         new ReplicaReconciler(
-            config.name(), transport, new ReplicaPlacement(config.listGroupIds(), placedMembers));
+            config.name(),
+            transport,
+            new ReplicaPlacement(directory.getShardMap().listGroupIds(), placedMembers));
   }
 
   /** Returns whether this node, or one that it may have copied, has lost entries. Thread-safe. */
@@ -208,7 +211,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
   public NodeStatus getLocalStatus() {
     return new NodeStatus(
         config.clusterId(),
-        config.shardCount(),
+        directory.getShardMap(),
         config.name(),
         config.getAddress(),
         membershipWriter.hasJoined(),
@@ -258,8 +261,8 @@ public final class NodeCoordinator implements PeerTransport.Handler {
 
   private List<List<String>> listReplicaNames() {
     ReplicaPlacement placement =
-        new ReplicaPlacement(config.listGroupIds(), membership.listMembers());
-    return config.listGroupIds().stream().map(placement::getReplicaNames).toList();
+        new ReplicaPlacement(directory.getShardMap().listGroupIds(), membership.listMembers());
+    return directory.getShardMap().listGroupIds().stream().map(placement::getReplicaNames).toList();
   }
 
   /** Starts closing every replica, and returns whether all are closed. */
@@ -386,7 +389,8 @@ public final class NodeCoordinator implements PeerTransport.Handler {
     List<StoreMember> members = membership.listMembers();
     if (!members.equals(placedMembers)) {
       placedMembers = members;
-      reconciler.setPlacement(new ReplicaPlacement(config.listGroupIds(), members));
+      reconciler.setPlacement(
+          new ReplicaPlacement(directory.getShardMap().listGroupIds(), members));
       if (membership.isRemoved(config.name())) {
         LOGGER.warn(
             "Store node {} was removed from the cluster and gives up its replicas; its name cannot be used again",

@@ -1,5 +1,6 @@
 package dev.leasehold.store.peer;
 
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.codec.Added;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.codec.Tag;
@@ -29,7 +30,7 @@ public sealed interface PeerMessage {
   @Tag(0)
   record NodeStatus(
       String clusterId,
-      int shardCount,
+      ShardMap shardMap,
       String name,
       String address,
       boolean hasJoined,
@@ -47,7 +48,7 @@ public sealed interface PeerMessage {
     /** Creates a status of a node's first incarnation that says nothing about the disk. */
     public NodeStatus(
         String clusterId,
-        int shardCount,
+        ShardMap shardMap,
         String name,
         String address,
         boolean hasJoined,
@@ -59,7 +60,7 @@ public sealed interface PeerMessage {
         List<ReplicaStatus> replicas) {
       this(
           clusterId,
-          shardCount,
+          shardMap,
           name,
           address,
           hasJoined,

@@ -2,6 +2,7 @@ package dev.leasehold.store.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.store.peer.PeerMessage.NodeStatus;
 import dev.leasehold.store.peer.Reachability;
@@ -111,7 +112,7 @@ class FailedLinksTest {
             .toList();
     return new NodeStatus(
         "test",
-        2,
+        ShardMap.createUniform(2, false),
         STORE_NAMES.get(store),
         "",
         true,

@@ -2,6 +2,7 @@ package dev.leasehold.store.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.store.peer.Incarnation;
 import dev.leasehold.store.peer.PeerMessage.NodeStatus;
 import dev.leasehold.store.peer.Reachability;
@@ -19,7 +20,7 @@ class IncarnationsTest {
     incarnations.mergeStatus(
         new NodeStatus(
             "test",
-            1,
+            ShardMap.createUniform(1, false),
             peerName,
             "",
             true,

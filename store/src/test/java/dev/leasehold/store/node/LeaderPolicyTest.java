@@ -2,6 +2,7 @@ package dev.leasehold.store.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.store.peer.PeerMessage.NodeStatus;
 import dev.leasehold.store.peer.Reachability;
 import dev.leasehold.store.peer.ReplicaStatus;
@@ -25,7 +26,17 @@ class LeaderPolicyTest {
                 id -> new ReplicaStatus(id, 1, id < ledShardCount, lagMillis, false, 1, List.of()))
             .toList();
     return new NodeStatus(
-        "test", 4, name, "", true, false, true, 0, reachability, List.of(), replicas);
+        "test",
+        ShardMap.createUniform(4, false),
+        name,
+        "",
+        true,
+        false,
+        true,
+        0,
+        reachability,
+        List.of(),
+        replicas);
   }
 
   @Test
@@ -89,7 +100,7 @@ class LeaderPolicyTest {
         name ->
             new NodeStatus(
                 "test",
-                24,
+                ShardMap.createUniform(24, false),
                 name,
                 "",
                 true,

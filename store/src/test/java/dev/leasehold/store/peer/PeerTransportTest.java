@@ -6,6 +6,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.store.peer.PeerMessage.NodeStatus;
 import dev.leasehold.transport.machine.Polling;
 import dev.leasehold.transport.netty.NettyEventLoop;
@@ -30,7 +31,17 @@ class PeerTransportTest implements PeerTransport.Handler {
   @Override
   public NodeStatus getLocalStatus() {
     return new NodeStatus(
-        "test", 1, "a", "", true, false, true, 0, Reachability.NONE, List.of(), List.of());
+        "test",
+        ShardMap.createUniform(1, false),
+        "a",
+        "",
+        true,
+        false,
+        true,
+        0,
+        Reachability.NONE,
+        List.of(),
+        List.of());
   }
 
   @Override

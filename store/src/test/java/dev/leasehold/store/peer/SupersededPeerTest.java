@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.store.peer.PeerMessage.NodeStatus;
 import dev.leasehold.transport.machine.Polling;
 import dev.leasehold.transport.netty.NettyEventLoop;
@@ -30,7 +31,7 @@ class SupersededPeerTest {
       localStatus =
           new NodeStatus(
               "test",
-              1,
+              ShardMap.createUniform(1, false),
               name,
               "",
               true,

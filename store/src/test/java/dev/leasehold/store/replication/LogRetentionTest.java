@@ -3,6 +3,7 @@ package dev.leasehold.store.replication;
 import static dev.leasehold.store.replication.LogRetention.PROGRESS_TIMEOUT_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.store.peer.PeerMessage.NodeStatus;
 import dev.leasehold.store.peer.Reachability;
 import dev.leasehold.store.peer.ReplicaStatus;
@@ -17,7 +18,7 @@ class LogRetentionTest {
         List.of(
             new NodeStatus(
                 "test",
-                1,
+                ShardMap.createUniform(1, false),
                 "a",
                 "",
                 true,

@@ -15,6 +15,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.store.StoreNode;
 import dev.leasehold.store.StoreNodeConfig;
 import dev.leasehold.store.log.SegmentFault;
@@ -76,7 +77,7 @@ class RecoveredVoterTest {
               public PeerMessage.NodeStatus getLocalStatus() {
                 return new PeerMessage.NodeStatus(
                     "test",
-                    1,
+                    ShardMap.createUniform(1, false),
                     name,
                     addresses.get(name),
                     true,

@@ -1,5 +1,6 @@
 package dev.leasehold.testkit.simulation;
 
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.shard.ReplicaMessage;
 import dev.leasehold.store.group.Checkpoint;
 import dev.leasehold.store.group.Leader;
@@ -23,7 +24,7 @@ final class CheckedShard implements StateMachine {
   private static final int ENTRIES_PER_CONTENT_COMPARISON = 512;
 
   private final String name;
-  private final int shardCount;
+  private final ShardMap shardMap;
   private final Shard shard;
   private final StateInvariants invariants;
   private final ReplicaComparison comparison;
@@ -39,7 +40,7 @@ final class CheckedShard implements StateMachine {
     this.appliedCount = appliedCount;
     SimulatedThread thread = (SimulatedThread) context.loop();
     name = thread.process.name;
-    shardCount = context.shardCount();
+    shardMap = context.shardMap();
     shard = new Shard(context, view);
     invariants = new StateInvariants(shard.getState());
     thread.setStepListener(shard::checkLeaderInvariants);
@@ -80,7 +81,7 @@ final class CheckedShard implements StateMachine {
 
       @Override
       public void complete(StorageView view) {
-        ShardState restored = new ShardState(view, shardCount, Long.MAX_VALUE);
+        ShardState restored = new ShardState(view, shardMap, Long.MAX_VALUE);
         comparison.compareContent("a checkpoint of " + name, entryCount, restored);
         new StateInvariants(restored).checkState();
         checkpoint.complete(view);

@@ -1,5 +1,6 @@
 package dev.leasehold.testkit.simulation;
 
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.store.shard.state.Outbox;
@@ -77,7 +78,10 @@ final class SimulatedBackup {
   }
 
   private ShardState restoreShard(List<ShardResponse.StorageEntry> entries) {
-    return new ShardState(new MemoryStorage(entries), cluster.shards.size(), Long.MAX_VALUE);
+    return new ShardState(
+        new MemoryStorage(entries),
+        ShardMap.createUniform(cluster.shards.size(), false),
+        Long.MAX_VALUE);
   }
 
   private CompletableFuture<List<ShardResponse.StorageEntry>> readShard(

@@ -7,6 +7,7 @@ import dev.leasehold.gateway.forwarding.Call;
 import dev.leasehold.gateway.forwarding.CallPlan;
 import dev.leasehold.gateway.forwarding.WorldView;
 import dev.leasehold.gateway.json.Arguments;
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.auth.Role;
 import dev.leasehold.protocol.control.ScriptLogEntry;
 import dev.leasehold.protocol.object.ObjectReply;
@@ -451,7 +452,9 @@ public final class SimulatedCluster {
   }
 
   private void startStore(SimulatedProcess process, Supplier<ClusterRouter> routerFactory) {
-    StoreServer server = new StoreServer(process, "simulation", shards.size(), storeNames);
+    StoreServer server =
+        new StoreServer(
+            process, "simulation", ShardMap.createUniform(shards.size(), false), storeNames);
     servers.put(process.name, server);
     FrameClock clock = new FrameClock(process::getNanoTime);
     OutputBudget outputBudget = new OutputBudget(LARGE_HEAP_BYTES);
@@ -459,7 +462,7 @@ public final class SimulatedCluster {
       ShardContext context =
           new ShardContext(
               shardId,
-              shards.size(),
+              ShardMap.createUniform(shards.size(), false),
               new SimulatedThread(process),
               task ->
                   process.schedule(

@@ -8,6 +8,7 @@ import com.sun.net.httpserver.HttpServer;
 import dev.leasehold.admin.client.AdminClient;
 import dev.leasehold.admin.client.AdminException;
 import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.protocol.shard.ShardResponse;
 import java.io.IOException;
@@ -51,7 +52,10 @@ class BackupWriterTest {
     AtomicInteger release = new AtomicInteger(1);
     HttpServer server =
         HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
-    addRoute(server, DataRoute.TAKE_CUT, _ -> new DataRoute.Cut(1, 1, 0, 0, release.get()));
+    addRoute(
+        server,
+        DataRoute.TAKE_CUT,
+        _ -> new DataRoute.Cut(1, ShardMap.createUniform(1, false), 0, 0, release.get()));
     addRoute(server, DataRoute.RELEASE_CUT, _ -> new ShardResponse.Done());
     addRoute(
         server, DataRoute.READ_ACTIVE_RELEASE, _ -> new DataRoute.ActiveRelease(release.get()));

@@ -13,6 +13,7 @@ import dev.leasehold.object.bulk.ObjectHistory;
 import dev.leasehold.object.bulk.ObjectLineParser;
 import dev.leasehold.object.log.ObjectLog;
 import dev.leasehold.protocol.CallIds;
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.release.ReleaseManifest;
 import dev.leasehold.protocol.release.TypeManifest;
 import dev.leasehold.protocol.shard.CallIdPeriod;
@@ -86,7 +87,9 @@ class ImportSessionTest {
     addRoute(
         server,
         DataRoute.READ_RECORD_LIMITS,
-        _ -> new DataRoute.RecordLimits(List.of(maxRecordBytes.get())));
+        _ ->
+            new DataRoute.RecordLimits(
+                ShardMap.createUniform(1, false), Map.of(0, maxRecordBytes.get())));
     addRoute(server, DataRoute.READ_TIME, _ -> new DataRoute.ClusterTime(NOW_MILLIS));
     addRoute(
         server,
@@ -260,7 +263,10 @@ class ImportSessionTest {
         new ObjectImage(
             new ObjectHeader("box/a", 0, 0, 0, 0, object.flags(), 0, 0, 0, null),
             List.of(object.data()));
-    addRoute(server, DataRoute.TAKE_SETTLED_CUT, _ -> new DataRoute.Cut(1, 1, 0, offset, 1));
+    addRoute(
+        server,
+        DataRoute.TAKE_SETTLED_CUT,
+        _ -> new DataRoute.Cut(1, ShardMap.createUniform(1, false), 0, offset, 1));
     addRoute(server, DataRoute.RELEASE_CUT, _ -> DONE);
     addRoute(
         server,

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpServer;
 import dev.leasehold.admin.client.AdminClient;
-import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ObjectRequest;
 import dev.leasehold.protocol.shard.GatewayMessage;
@@ -99,7 +99,7 @@ class OpenWorkExportTest {
   void segmentHasTheEntriesOfItsUndeliveredMessage() throws Exception {
     String prefix = "leasehold-segment/leasehold-feed:news:";
     cluster.sendRequest(
-        ObjectIds.getShardId(prefix + 0, SHARD_COUNT),
+        ShardMap.createUniform(SHARD_COUNT, false).getShardId(prefix + 0),
         new ShardRequest.ReserveIds(List.of(prefix + 0), true));
     callMethod("box/a", "fillSegment", "{}");
     callMethod("box/a", "fillSegment", "{}");
@@ -151,7 +151,10 @@ class OpenWorkExportTest {
     HttpServer server =
         HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
     server.setExecutor(requests::add);
-    addRoute(server, DataRoute.TAKE_CUT, _ -> new DataRoute.Cut(cutId, SHARD_COUNT, 0, 0, 1));
+    addRoute(
+        server,
+        DataRoute.TAKE_CUT,
+        _ -> new DataRoute.Cut(cutId, ShardMap.createUniform(SHARD_COUNT, false), 0, 0, 1));
     addRoute(server, DataRoute.RELEASE_CUT, _ -> new ShardResponse.Done());
     addRoute(
         server, DataRoute.READ_DISABLED_METHODS, _ -> new DataRoute.DisabledMethods(List.of()));

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ObjectRequest;
 import dev.leasehold.protocol.shard.CallKey;
@@ -125,7 +125,7 @@ class HotSwapTest extends ExecutorTestBase {
 
   @Test
   void manualQuarantineOutlastsReleasesAndReportsOfWorkers() {
-    int shardId = ObjectIds.getShardId("actor/a", SHARD_COUNT);
+    int shardId = ShardMap.createUniform(SHARD_COUNT, false).getShardId("actor/a");
     call("actor/a", "append", "{'entry':'old'}");
     cluster.sendRequest(
         shardId,
@@ -149,7 +149,7 @@ class HotSwapTest extends ExecutorTestBase {
                 "actor/a", "append", "{\"entry\":\"order\"}", new CallKey("service", "order-1"));
     call("actor/a", "append", "{'entry':'old'}");
     cluster.sendRequest(
-        ObjectIds.getShardId("actor/a", SHARD_COUNT),
+        ShardMap.createUniform(SHARD_COUNT, false).getShardId("actor/a"),
         new ShardRequest.SetQuarantine("actor/a", new Quarantine(1, "under test")));
     ObjectReply.Failure quarantined = awaitFailure(order.get());
     cluster.waitFor(cluster.deployNextRelease());
@@ -266,7 +266,7 @@ class HotSwapTest extends ExecutorTestBase {
         "{'target':'actor/a','method':'call','args':{'target':'actor/b','method':'callThroughPeer','args':{'peer':'actor/c','count':50}}}");
     cluster.runFor(Duration.ofMillis(50));
     cluster.sendRequest(
-        ObjectIds.getShardId("actor/a", SHARD_COUNT),
+        ShardMap.createUniform(SHARD_COUNT, false).getShardId("actor/a"),
         new ShardRequest.SetQuarantine("actor/a", new Quarantine(1, "under test")));
     assertThat(awaitFailure(submitCall("actor/a", "append", "{'entry':'refused'}")).message())
         .contains("quarantined", "under test");

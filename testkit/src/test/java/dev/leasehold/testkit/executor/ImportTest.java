@@ -8,7 +8,7 @@ import dev.leasehold.object.bulk.ImportRelease;
 import dev.leasehold.object.bulk.ObjectHistory;
 import dev.leasehold.object.log.ObjectLog;
 import dev.leasehold.protocol.ErrorCode;
-import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.object.DeadLetterContent;
 import dev.leasehold.protocol.release.ReleaseManifest;
 import dev.leasehold.protocol.shard.ImportPhase;
@@ -26,7 +26,8 @@ import org.junit.jupiter.api.Test;
 /** How shards delay work for an import or an export. */
 class ImportTest extends ExecutorTestBase {
   private static final String LATE_ID = "actor/late";
-  private static final int LATE_SHARD_ID = ObjectIds.getShardId(LATE_ID, SHARD_COUNT);
+  private static final int LATE_SHARD_ID =
+      ShardMap.createUniform(SHARD_COUNT, false).getShardId(LATE_ID);
 
   @Test
   void callSendAndCreationWaitForTheImportedObject() {
@@ -109,7 +110,7 @@ class ImportTest extends ExecutorTestBase {
     target.cluster.runFor(Duration.ofSeconds(1));
     target.cluster.sendRequest(LATE_SHARD_ID, new ShardRequest.ImportRuntimeRecords(records));
     target.cluster.sendRequest(
-        ObjectIds.getShardId("actor/gone", SHARD_COUNT),
+        ShardMap.createUniform(SHARD_COUNT, false).getShardId("actor/gone"),
         new ShardRequest.ImportRuntimeRecords(
             List.of(new RuntimeRecord.DestroyedId("actor/gone"))));
     target.importLateObject();

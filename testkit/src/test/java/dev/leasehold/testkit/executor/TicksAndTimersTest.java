@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.leasehold.object.bulk.ObjectHistory;
 import dev.leasehold.object.bulk.ObjectLine;
 import dev.leasehold.object.schedule.ObjectTimer;
-import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.shard.ShardRequest;
 import java.time.Duration;
 import java.util.Collections;
@@ -124,7 +124,7 @@ class TicksAndTimersTest extends ExecutorTestBase {
               List.of(timer),
               false);
       cluster.sendRequest(
-          ObjectIds.getShardId(id, SHARD_COUNT),
+          ShardMap.createUniform(SHARD_COUNT, false).getShardId(id),
           new ShardRequest.ImportObjects(
               List.of(
                   line.buildObject(

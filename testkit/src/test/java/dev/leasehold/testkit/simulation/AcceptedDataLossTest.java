@@ -2,7 +2,7 @@ package dev.leasehold.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.worker.executor.ExecutorLimits;
@@ -70,13 +70,14 @@ class AcceptedDataLossTest extends ScriptedClusterTestBase {
   @Test
   void feedReportsASegmentThatAnotherShardHasLostAsAGap() {
     String feedId = "leasehold-feed/news";
-    int lostShardId = 1 - ObjectIds.getShardId(feedId, 2);
+    int lostShardId = 1 - ShardMap.createUniform(2, false).getShardId(feedId);
     var survivor = new SimulatedBackup(cluster).takeBackup().get(lostShardId);
     List<Boolean> isLost =
         IntStream.range(0, 4)
             .mapToObj(
                 slot ->
-                    ObjectIds.getShardId("leasehold-segment/leasehold-feed:news:" + slot, 2)
+                    ShardMap.createUniform(2, false)
+                            .getShardId("leasehold-segment/leasehold-feed:news:" + slot)
                         == lostShardId)
             .toList();
     assertThat(isLost).contains(true, false);
@@ -166,7 +167,7 @@ class AcceptedDataLossTest extends ScriptedClusterTestBase {
   private static String findObjectId(int shardId) {
     return IntStream.range(0, 100)
         .mapToObj(index -> "box/" + index)
-        .filter(id -> ObjectIds.getShardId(id, 2) == shardId)
+        .filter(id -> ShardMap.createUniform(2, false).getShardId(id) == shardId)
         .findFirst()
         .orElseThrow();
   }

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.protocol.ErrorCode;
-import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ObjectRequest;
 import dev.leasehold.protocol.shard.GatewayMessage.CallMode;
@@ -94,7 +94,7 @@ class BacklogTest {
       })
   void backlogLevelsOffAndDrainsInOrderAfterARestart(int shardCount, String trigger, String route) {
     startCluster(shardCount);
-    int sinkShardId = ObjectIds.getShardId(SINK, shardCount);
+    int sinkShardId = ShardMap.createUniform(shardCount, false).getShardId(SINK);
     cluster.sendRequest(sinkShardId, new ShardRequest.ReserveIds(List.of(SINK), true));
     startRoots(ROOTS, trigger, route);
     runLoad(trigger, 6);
@@ -119,9 +119,11 @@ class BacklogTest {
   @Test
   void outboxToAnUnreachableShardLevelsOffAndDrainsInOrder() {
     startCluster(2);
-    int sinkShardId = ObjectIds.getShardId(SINK, 2);
+    int sinkShardId = ShardMap.createUniform(2, false).getShardId(SINK);
     List<String> roots =
-        ROOTS.stream().filter(id -> ObjectIds.getShardId(id, 2) != sinkShardId).toList();
+        ROOTS.stream()
+            .filter(id -> ShardMap.createUniform(2, false).getShardId(id) != sinkShardId)
+            .toList();
     AtomicBoolean isDown = new AtomicBoolean(true);
     cluster.scheduler.scheduleWhile(
         Scheduler.MILLISECOND / 10,

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.leasehold.protocol.FormatVersions;
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.auth.Role;
 import dev.leasehold.protocol.auth.TokenKey;
 import dev.leasehold.protocol.control.ControlChange;
@@ -515,7 +516,8 @@ class ControlGroupTest {
   private void startStore(String name) {
     SimulatedProcess process = startProcess(name);
     Supplier<ClusterRouter> routers = () -> new ClusterRouter(process, network, STORES);
-    StoreServer server = new StoreServer(process, "test", SHARD_COUNT, STORES);
+    StoreServer server =
+        new StoreServer(process, "test", ShardMap.createUniform(SHARD_COUNT, false), STORES);
     groups.forEach(
         (groupId, group) -> {
           GroupHost host =
@@ -525,11 +527,14 @@ class ControlGroupTest {
                   view ->
                       groupId == Frame.CONTROL_GROUP_ID
                           ? new ControlStateMachine(
-                              SHARD_COUNT, routers, () -> isDataLossAccepted, view)
+                              ShardMap.createUniform(SHARD_COUNT, false),
+                              routers,
+                              () -> isDataLossAccepted,
+                              view)
                           : new Shard(
                               new ShardContext(
                                   groupId,
-                                  SHARD_COUNT,
+                                  ShardMap.createUniform(SHARD_COUNT, false),
                                   process,
                                   process,
                                   routers,

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.protocol.CallIds;
 import dev.leasehold.protocol.ErrorCode;
-import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.control.ScriptLogEntry;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.shard.CallKey;
@@ -298,7 +298,7 @@ class EarlyDeliveryTest {
     assertThat(readField(box, "visitCount")).isZero();
     assertThat(
             cluster.sendRequest(
-                ObjectIds.getShardId(objectId, cluster.shards.size()),
+                ShardMap.createUniform(cluster.shards.size(), false).getShardId(objectId),
                 new ShardRequest.MoveObject(objectId, workerName)))
         .isInstanceOf(ShardResponse.Done.class);
     cluster.runFor(Duration.ofMillis(300));
@@ -307,7 +307,7 @@ class EarlyDeliveryTest {
 
   private static int findBoxOfShard(int shardId) {
     return IntStream.rangeClosed(1, BOX_COUNT)
-        .filter(box -> ObjectIds.getShardId("box/" + box, 2) == shardId)
+        .filter(box -> ShardMap.createUniform(2, false).getShardId("box/" + box) == shardId)
         .findFirst()
         .orElseThrow();
   }

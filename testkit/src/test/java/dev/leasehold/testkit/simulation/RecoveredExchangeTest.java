@@ -2,7 +2,7 @@ package dev.leasehold.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.worker.executor.ExecutorLimits;
 import java.time.Duration;
@@ -60,7 +60,7 @@ class RecoveredExchangeTest extends ScriptedClusterTestBase {
     cluster =
         new SimulatedCluster(
             1, world, new SimulatedCluster.Options(3, 2, 1, 500_000, ExecutorLimits.DEFAULT));
-    assertThat(BOXES).map(box -> ObjectIds.getShardId(box, 2)).contains(0, 1);
+    assertThat(BOXES).map(box -> ShardMap.createUniform(2, false).getShardId(box)).contains(0, 1);
     BOXES.forEach(box -> callMethod(box, "fund", "{}"));
     BOXES.forEach(box -> callMethod(box, "start", "{}"));
   }

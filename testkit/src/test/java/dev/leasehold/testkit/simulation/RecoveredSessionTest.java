@@ -3,7 +3,7 @@ package dev.leasehold.testkit.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.gateway.forwarding.SessionRegistry;
-import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.worker.executor.ExecutorLimits;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,7 +36,9 @@ class RecoveredSessionTest extends SessionTestBase {
     cluster =
         new SimulatedCluster(
             1, world, new SimulatedCluster.Options(3, 2, 1, 500_000, ExecutorLimits.DEFAULT));
-    assertThat(PLAYERS).map(player -> ObjectIds.getShardId(player, 2)).contains(0, 1);
+    assertThat(PLAYERS)
+        .map(player -> ShardMap.createUniform(2, false).getShardId(player))
+        .contains(0, 1);
   }
 
   @ParameterizedTest
@@ -58,7 +60,8 @@ class RecoveredSessionTest extends SessionTestBase {
     cluster.runFor(Duration.ofSeconds(30));
 
     for (String player : PLAYERS) {
-      boolean isSessionLost = losesAttachment && ObjectIds.getShardId(player, 2) == lostShardId;
+      boolean isSessionLost =
+          losesAttachment && ShardMap.createUniform(2, false).getShardId(player) == lostShardId;
       assertThat(countSessions(player)).isEqualTo(isSessionLost ? "[0,0]" : "[0,1]");
     }
     assertThat(listDeadLetters()).isEmpty();

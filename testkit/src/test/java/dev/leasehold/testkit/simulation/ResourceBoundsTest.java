@@ -3,7 +3,7 @@ package dev.leasehold.testkit.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.protocol.ErrorCode;
-import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.object.DeadLetterContent;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ObjectRequest;
@@ -192,7 +192,7 @@ class ResourceBoundsTest {
     String targetId =
         IntStream.range(0, 100)
             .mapToObj(index -> "shop/" + index)
-            .filter(id -> ObjectIds.getShardId(id, 2) == 0)
+            .filter(id -> ShardMap.createUniform(2, false).getShardId(id) == 0)
             .findFirst()
             .orElseThrow();
     String targetJson = '"' + targetId + '"';

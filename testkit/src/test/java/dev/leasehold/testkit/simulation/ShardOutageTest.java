@@ -3,7 +3,7 @@ package dev.leasehold.testkit.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.worker.executor.ExecutorLimits;
 import java.time.Duration;
@@ -128,7 +128,7 @@ class ShardOutageTest {
   private static String findObjectId(int shardId) {
     return IntStream.range(0, 100)
         .mapToObj(index -> "orc/" + index)
-        .filter(id -> ObjectIds.getShardId(id, SHARD_COUNT) == shardId)
+        .filter(id -> ShardMap.createUniform(SHARD_COUNT, false).getShardId(id) == shardId)
         .findFirst()
         .orElseThrow();
   }

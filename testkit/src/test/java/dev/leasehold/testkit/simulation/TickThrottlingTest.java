@@ -3,7 +3,7 @@ package dev.leasehold.testkit.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.worker.executor.ExecutorLimits;
@@ -116,7 +116,7 @@ class TickThrottlingTest {
     callAll("start");
     cluster
         .shards
-        .get(1 - ObjectIds.getShardId("box/0", 2))
+        .get(1 - ShardMap.createUniform(2, false).getShardId("box/0"))
         .addCommitDelay(800 * Scheduler.MILLISECOND);
     cluster.runFor(Duration.ofSeconds(15));
     List<Long> initialCounts = readCounts();
@@ -129,7 +129,8 @@ class TickThrottlingTest {
             .collect(
                 Collectors.partitioningBy(
                     index ->
-                        ObjectIds.getShardId("box/" + index, 2) == ObjectIds.getShardId("box/0", 2),
+                        ShardMap.createUniform(2, false).getShardId("box/" + index)
+                            == ShardMap.createUniform(2, false).getShardId("box/0"),
                     Collectors.summarizingLong(
                         index -> counts.get(index) - initialCounts.get(index))));
     assertThat(ticksByHealth.get(false).getAverage()).as("ticks of the slow shard").isLessThan(3);

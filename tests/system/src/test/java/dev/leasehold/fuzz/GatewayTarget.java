@@ -21,6 +21,7 @@ import dev.leasehold.gateway.forwarding.Forwarder;
 import dev.leasehold.gateway.forwarding.WorldView;
 import dev.leasehold.gateway.http.HttpServer;
 import dev.leasehold.gateway.http.Routes;
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.auth.Role;
 import dev.leasehold.protocol.auth.TokenKey;
 import dev.leasehold.protocol.object.ObjectReply;
@@ -172,7 +173,8 @@ final class GatewayTarget implements FuzzTarget, EventLoop {
 
   private Forwarder createForwarder() {
     Forwarder forwarder = new Forwarder(this, _ -> true);
-    forwarder.joinCluster(new LinkMessage.Welcome(1, "fuzz", 1, List.of()));
+    forwarder.joinCluster(
+        new LinkMessage.Welcome(1, "fuzz", ShardMap.createUniform(1, false), List.of()));
     TypeManifest type =
         new TypeManifest("orc", List.of("echo"), List.of(), 1, 0, true, Map.of(), List.of());
     forwarder.updateWorld(

@@ -3,6 +3,7 @@ package dev.leasehold.transport.control;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.control.ClusterConfiguration;
 import dev.leasehold.protocol.control.ControlChange;
 import dev.leasehold.protocol.control.ControlRequest;
@@ -58,7 +59,7 @@ public final class ControlClient implements AutoCloseable {
   /** Those of all workers, whose objects can fail over while the control group is down. */
   private volatile List<Integer> retainedReleases = List.of();
 
-  private volatile int shardCount;
+  private volatile @Nullable ShardMap shardMap;
   private volatile boolean isClosed;
   private @Nullable NodeAgent agent;
   private boolean hasLostName;
@@ -81,9 +82,9 @@ public final class ControlClient implements AutoCloseable {
     return router;
   }
 
-  /** Returns the number of shards. It is known once a configuration has arrived. */
-  public int getShardCount() {
-    return shardCount;
+  /** Returns the shard map. It is known once a configuration has arrived. */
+  public ShardMap getShardMap() {
+    return requireNonNull(shardMap, "No store node has sent the shard map yet");
   }
 
   /** Returns whether the control group's leader answers the heartbeats of a registered node. */
@@ -267,8 +268,9 @@ public final class ControlClient implements AutoCloseable {
     if (cluster == null || isClosed) {
       return;
     }
-    int shardId = missedHeartbeatCount % cluster.shardCount();
-    shardCount = cluster.shardCount();
+    List<Integer> shardIds = cluster.shardMap().getShardIds();
+    int shardId = shardIds.get(missedHeartbeatCount % shardIds.size());
+    shardMap = cluster.shardMap();
     forwardRequest(
         shardId,
         new ControlRequest.GetConfiguration(),
@@ -326,7 +328,7 @@ public final class ControlClient implements AutoCloseable {
   private final class LeaderListener implements Link.Listener {
     @Override
     public void onLinkOpened(int groupId, Link link) {
-      shardCount = requireNonNull(router.getCluster()).shardCount();
+      shardMap = requireNonNull(router.getCluster()).shardMap();
       sendHeartbeat();
     }
 

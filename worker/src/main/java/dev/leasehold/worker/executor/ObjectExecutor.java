@@ -1,6 +1,7 @@
 package dev.leasehold.worker.executor;
 
-import dev.leasehold.protocol.ObjectIds;
+import static java.util.Objects.requireNonNull;
+
 import dev.leasehold.protocol.control.CostReport;
 import dev.leasehold.protocol.control.FunctionActivity;
 import dev.leasehold.protocol.shard.Message;
@@ -110,7 +111,7 @@ public final class ObjectExecutor implements AutoCloseable {
         .start(
             welcome -> {
               registrations =
-                  IntStream.range(0, welcome.shardCount())
+                  IntStream.range(0, welcome.shardMap().getShardIdLimit())
                       .mapToObj(this::createRegistration)
                       .toList();
               return new ShardListener();
@@ -161,7 +162,7 @@ public final class ObjectExecutor implements AutoCloseable {
             getActiveRelease(),
             "Its turn could not be stopped, so " + context.workerName() + " exited");
     return router.sendShardRequest(
-        ObjectIds.getShardId(objectId, registrations.size()),
+        requireNonNull(context.router().getCluster()).shardMap().getShardId(objectId),
         new ShardRequest.SetQuarantine(objectId, quarantine),
         FATAL_REPORT_TIMEOUT);
   }

@@ -46,7 +46,7 @@ final class ChannelReceiver {
     this.state = state;
     this.proposer = proposer;
     this.backpressure = backpressure;
-    channels = new Channel[term.shardCount];
+    channels = new Channel[term.getShardMap().getShardIdLimit()];
     Arrays.setAll(channels, _ -> new Channel());
     term.scheduleRepeating(ACKNOWLEDGEMENT_INTERVAL_MILLIS, this::sendAcknowledgements);
   }

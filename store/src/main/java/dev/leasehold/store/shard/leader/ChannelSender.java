@@ -35,7 +35,9 @@ final class ChannelSender implements Link.Listener {
   ChannelSender(LeaderTerm term, ShardState state, Proposer proposer, long heapBytes) {
     maxUnacknowledgedBytes =
         Math.clamp(
-            heapBytes / HEAP_DIVISOR / term.shardCount, MAX_FRAME_BYTES, MAX_UNACKNOWLEDGED_BYTES);
+            heapBytes / HEAP_DIVISOR / term.getShardMap().getShardCount(),
+            MAX_FRAME_BYTES,
+            MAX_UNACKNOWLEDGED_BYTES);
     this.term = term;
 
     this.proposer = proposer;

@@ -163,7 +163,7 @@ final class CutService {
         request.cutId(),
         callback,
         view ->
-            RuntimeRecordReader.readPage(view, term.shardCount, request.afterKey(), PAGE_BYTES));
+            RuntimeRecordReader.readPage(view, term.getShardMap(), request.afterKey(), PAGE_BYTES));
   }
 
   void readSegmentWrites(

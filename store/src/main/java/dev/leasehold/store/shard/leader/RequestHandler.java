@@ -223,8 +223,7 @@ final class RequestHandler {
   private void proposeForObjects(
       List<String> objectIds, Command command, Consumer<ShardResponse> callback) {
     for (String objectId : objectIds) {
-      if (!ObjectIds.isValid(objectId)
-          || ObjectIds.getShardId(objectId, term.shardCount) != term.shardId) {
+      if (!ObjectIds.isValid(objectId) || term.getShardMap().getShardId(objectId) != term.shardId) {
         callback.accept(
             new ShardResponse.Failure(
                 ErrorCode.INVALID_REQUEST,

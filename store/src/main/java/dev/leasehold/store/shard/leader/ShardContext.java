@@ -1,5 +1,6 @@
 package dev.leasehold.store.shard.leader;
 
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.store.group.OutputBudget;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.EventLoop;
@@ -13,6 +14,7 @@ import java.util.function.Supplier;
 /**
  * What a shard replica needs from its process.
  *
+ * @param shardMap the map of a shard whose storage has none; afterwards the shard's own copy counts
  * @param backgroundExecutor runs bulk reads of storage
  * @param heapBytes this replica's share of the heap
  * @param routerFactory creates an unstarted router on {@code loop}; each leader term uses one for
@@ -25,7 +27,7 @@ import java.util.function.Supplier;
  */
 public record ShardContext(
     int shardId,
-    int shardCount,
+    ShardMap shardMap,
     EventLoop loop,
     Executor backgroundExecutor,
     Supplier<ClusterRouter> routerFactory,

@@ -3,6 +3,7 @@ package dev.leasehold.store.shard.state;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.shard.CallIdPeriod;
 import dev.leasehold.protocol.shard.ObjectFlags;
@@ -29,11 +30,11 @@ public final class RuntimeRecordReader {
   private RuntimeRecordReader() {}
 
   public static ShardResponse.RuntimeRecordPage readPage(
-      StorageView view, int shardCount, byte[] afterKey, int pageBytes) {
+      StorageView view, ShardMap shardMap, byte[] afterKey, int pageBytes) {
     RuntimeRecordReader reader = new RuntimeRecordReader();
     List<CallIdPeriod> expiredPeriods = List.of();
     if (afterKey.length == 0) {
-      CallTable.Row calls = ShardMetadata.readFrom(view, shardCount).calls();
+      CallTable.Row calls = ShardMetadata.readFrom(view, shardMap).calls();
       expiredPeriods = calls.listExpiredPeriods();
       calls
           .runningDigests()

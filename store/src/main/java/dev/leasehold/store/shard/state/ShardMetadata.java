@@ -1,5 +1,6 @@
 package dev.leasehold.store.shard.state;
 
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.codec.Added;
 import dev.leasehold.protocol.codec.ByteReader;
 import dev.leasehold.protocol.codec.ByteWriter;
@@ -31,13 +32,14 @@ record ShardMetadata(
     List<Outbox.Row> outboxes,
     List<ChannelMessage.SequenceSet> consumedSets,
     @Added long localMessageCount,
-    @Added DeadLetterTable.@Nullable Row deadLetters) {
+    @Added DeadLetterTable.@Nullable Row deadLetters,
+    @Added @Nullable ShardMap shardMap) {
   /** Covers all of the shard's keys and values. */
   private static final int FORMAT_VERSION = 3;
 
   private static final Codec<ShardMetadata> CODEC = Codec.of(ShardMetadata.class);
 
-  static ShardMetadata readFrom(StorageView view, int shardCount) {
+  static ShardMetadata readFrom(StorageView view, ShardMap initialMap) {
     byte[] value = view.get(StorageKeys.getFirstKey(StorageKeys.METADATA));
     if (value == null) {
       return new ShardMetadata(
@@ -50,18 +52,20 @@ record ShardMetadata(
           0,
           Map.of(),
           new CallTable.Row(0, 0, Map.of()),
-          Collections.nCopies(shardCount, Outbox.Row.EMPTY),
-          Collections.nCopies(shardCount, new ChannelMessage.SequenceSet(0, List.of())),
+          Collections.nCopies(initialMap.getShardIdLimit(), Outbox.Row.EMPTY),
+          Collections.nCopies(
+              initialMap.getShardIdLimit(), new ChannelMessage.SequenceSet(0, List.of())),
           0,
-          null);
+          null,
+          initialMap);
     }
     ShardMetadata metadata = decode(value);
-    if (metadata.outboxes().size() != shardCount) {
+    if (metadata.outboxes().size() != initialMap.getShardIdLimit()) {
       throw new IllegalStateException(
           "The shard's data has shardCount "
               + metadata.outboxes().size()
               + "; expected "
-              + shardCount);
+              + initialMap.getShardIdLimit());
     }
     return metadata;
   }
@@ -93,7 +97,8 @@ record ShardMetadata(
         outboxes,
         consumedSets,
         localMessageCount,
-        deadLetters);
+        deadLetters,
+        shardMap);
   }
 
   byte[] encode() {

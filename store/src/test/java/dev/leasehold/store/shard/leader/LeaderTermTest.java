@@ -2,6 +2,7 @@ package dev.leasehold.store.shard.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.transport.netty.NettyEventLoop;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -13,7 +14,12 @@ class LeaderTermTest {
     CompletableFuture<String> outcome = new CompletableFuture<>();
     try (NettyEventLoop loop = new NettyEventLoop("sequencer")) {
       LeaderTerm term =
-          new LeaderTerm(0, 1, loop, Runnable::run, () -> outcome.complete("handover"));
+          new LeaderTerm(
+              0,
+              () -> ShardMap.createUniform(1, false),
+              loop,
+              Runnable::run,
+              () -> outcome.complete("handover"));
 
       term.<String>runInBackground(
           () -> {

@@ -3,7 +3,7 @@ package dev.leasehold.store.shard.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.codec.DecodingException;
 import dev.leasehold.protocol.shard.CallKey;
@@ -39,7 +39,10 @@ class BatchParserTest {
       List<TurnRecord> records = drawList(this::drawRecord);
       byte[] buffer = ReplicaPair.encodeRecords(records);
       PreparedCommand batch =
-          PreparedCommand.prepare(new Command.Batch(5, 9, false, 0, buffer), 0, shardCount);
+          PreparedCommand.prepare(
+              new Command.Batch(5, 9, false, 0, buffer),
+              0,
+              ShardMap.createUniform(shardCount, false));
 
       assertThat(batch.records.size()).isEqualTo(records.size());
       MessageBatch messages = batch.messages.getFirst();
@@ -63,7 +66,7 @@ class BatchParserTest {
       byte[] buffer = TurnRecord.CODEC.encode(drawRecord());
       for (int length = 1; length < buffer.length; length++) {
         var batch = new Command.Batch(5, 9, false, 0, Arrays.copyOf(buffer, length));
-        assertThatThrownBy(() -> BatchParser.parseBatch(batch, 0, 1))
+        assertThatThrownBy(() -> BatchParser.parseBatch(batch, 0, ShardMap.createUniform(1, false)))
             .isInstanceOf(DecodingException.class);
       }
     }
@@ -137,7 +140,7 @@ class BatchParserTest {
       for (String target : message.targets()) {
         addMessage(
             expected,
-            ObjectIds.getShardId(target, shardCount),
+            ShardMap.createUniform(shardCount, false).getShardId(target),
             target,
             encodeContent(record.objectId(), message.payload()));
       }

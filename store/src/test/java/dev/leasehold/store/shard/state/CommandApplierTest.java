@@ -3,6 +3,7 @@ package dev.leasehold.store.shard.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.protocol.CallIds;
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.shard.CallKey;
 import dev.leasehold.protocol.shard.ChannelMessage;
 import dev.leasehold.protocol.shard.Frame;
@@ -143,7 +144,11 @@ class CommandApplierTest {
   @Test
   void retainsFewerEventsInASmallHeap(@TempDir Path directory) throws IOException {
     try (TestStorage storage = new TestStorage(directory)) {
-      ShardState state = new ShardState(storage.createView(), ReplicaPair.SHARD_COUNT, 8 << 20);
+      ShardState state =
+          new ShardState(
+              storage.createView(),
+              ShardMap.createUniform(ReplicaPair.SHARD_COUNT, false),
+              8 << 20);
       StoredObject quiet = state.objects.load(ORC);
       state.appendEvent(quiet.handle, DATA);
       for (int expectedCount : List.of(1, 0)) {

@@ -2,6 +2,7 @@ package dev.leasehold.store.shard.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.shard.ChainRoot;
 import dev.leasehold.protocol.shard.ObjectFlags;
@@ -31,7 +32,10 @@ class MessageSearchTest {
     List<String> targets = Collections.nCopies(targetCount, target);
     try (TestStorage storage = new TestStorage(directory)) {
       ShardState state =
-          new ShardState(storage.createView(), ReplicaPair.SHARD_COUNT, maxRecentBytes);
+          new ShardState(
+              storage.createView(),
+              ShardMap.createUniform(ReplicaPair.SHARD_COUNT, false),
+              maxRecentBytes);
       ReplicaPair.applyCommand(state, ShardObserver.NONE, new Command.Register("worker"));
       ReplicaPair.applyCommand(state, ShardObserver.NONE, new Command.Acquire(1, List.of(SENDER)));
       for (int count = 0; count < 10; count++) {

@@ -2,6 +2,7 @@ package dev.leasehold.store.shard.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.protocol.shard.ObjectFlags;
@@ -68,7 +69,8 @@ class MessageTableTest {
   @BeforeEach
   void openStorage(@TempDir Path directory) throws IOException {
     storage = new TestStorage(directory);
-    expected = new ShardState(storage.createView(), 1, Long.MAX_VALUE);
+    expected =
+        new ShardState(storage.createView(), ShardMap.createUniform(1, false), Long.MAX_VALUE);
   }
 
   @AfterEach
@@ -285,7 +287,7 @@ class MessageTableTest {
   }
 
   private void startReplicas(long maxRecentBytes) {
-    spilling = new ShardState(createView(), 1, maxRecentBytes);
+    spilling = new ShardState(createView(), ShardMap.createUniform(1, false), maxRecentBytes);
     applyToBoth(new Command.Register("worker"));
     applyToBoth(new Command.Acquire(1, OBJECT_IDS));
   }
@@ -297,7 +299,7 @@ class MessageTableTest {
 
   private void reopenReplica(long maxRecentBytes) {
     spilling.close();
-    spilling = new ShardState(createView(), 1, maxRecentBytes);
+    spilling = new ShardState(createView(), ShardMap.createUniform(1, false), maxRecentBytes);
     assertReplicasAreEqual();
   }
 

@@ -2,6 +2,7 @@ package dev.leasehold.store.shard.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.TurnInput;
 import dev.leasehold.protocol.shard.TurnRecord;
@@ -30,7 +31,9 @@ class ObjectCaptureTest {
   void overlappingCheckpointsIgnoreTheEntriesBetweenTheirSteps(@TempDir Path directory)
       throws IOException {
     try (TestStorage storage = new TestStorage(directory)) {
-      state = new ShardState(storage.createView(), ReplicaPair.SHARD_COUNT, 0);
+      state =
+          new ShardState(
+              storage.createView(), ShardMap.createUniform(ReplicaPair.SHARD_COUNT, false), 0);
       applyCommand(new Command.Register("worker"));
       ArrayDeque<Capture> captures = new ArrayDeque<>();
       int interleavedStepCount = 0;
@@ -55,7 +58,9 @@ class ObjectCaptureTest {
   private void completeCapture(TestStorage storage, Capture capture) throws IOException {
     storage.writeCheckpoint(capture.checkpoint());
     StorageView view = storage.createView();
-    assertThat(StateDigest.computeParts(new ShardState(view, ReplicaPair.SHARD_COUNT, 0)))
+    assertThat(
+            StateDigest.computeParts(
+                new ShardState(view, ShardMap.createUniform(ReplicaPair.SHARD_COUNT, false), 0)))
         .isEqualTo(capture.expected());
     Map<String, Long> current = StateDigest.computeParts(state);
     capture.checkpoint().complete(view);

@@ -2,6 +2,7 @@ package dev.leasehold.store.shard.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.shard.ChannelMessage;
 import dev.leasehold.protocol.shard.ObjectFlags;
@@ -49,7 +50,7 @@ class OutboxTest {
     var context =
         new ShardContext(
             0,
-            ReplicaPair.SHARD_COUNT,
+            ShardMap.createUniform(ReplicaPair.SHARD_COUNT, false),
             null,
             Runnable::run,
             null,
@@ -112,7 +113,10 @@ class OutboxTest {
   @Test
   void checkpointKeepsALargeOutboxOutOfTheMetadata() throws IOException {
     ShardState state =
-        new ShardState(storage.createView(), ReplicaPair.SHARD_COUNT, Long.MAX_VALUE);
+        new ShardState(
+            storage.createView(),
+            ShardMap.createUniform(ReplicaPair.SHARD_COUNT, false),
+            Long.MAX_VALUE);
     Consumer<Command> applier =
         command -> ReplicaPair.applyCommand(state, ShardObserver.NONE, command);
     applier.accept(new Command.Register("worker"));
@@ -127,7 +131,8 @@ class OutboxTest {
       try (StorageView view = storage.createView()) {
         assertThat(view.get(StorageKeys.getFirstKey(StorageKeys.METADATA)).length)
             .isLessThan(100_000);
-        ShardState loaded = new ShardState(view, ReplicaPair.SHARD_COUNT, 1 << 20);
+        ShardState loaded =
+            new ShardState(view, ShardMap.createUniform(ReplicaPair.SHARD_COUNT, false), 1 << 20);
         assertThat(StateDigest.computeParts(loaded)).isEqualTo(StateDigest.computeParts(state));
       }
     }

@@ -2,7 +2,7 @@ package dev.leasehold.store.shard.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.shard.ChannelMessage;
 import dev.leasehold.protocol.shard.TurnRecord;
@@ -34,15 +34,17 @@ final class ReplicaPair implements ShardObserver, AutoCloseable {
 
   ReplicaPair(Path directory) throws IOException {
     storage = new TestStorage(directory);
-    state = new ShardState(storage.createView(), SHARD_COUNT, Long.MAX_VALUE);
-    restarted = new ShardState(storage.createView(), SHARD_COUNT, 0);
+    state =
+        new ShardState(
+            storage.createView(), ShardMap.createUniform(SHARD_COUNT, false), Long.MAX_VALUE);
+    restarted = new ShardState(storage.createView(), ShardMap.createUniform(SHARD_COUNT, false), 0);
     invariants = new StateInvariants(state);
   }
 
   static String findObjectId(String type, int shardId) {
     return IntStream.iterate(0, index -> index + 1)
         .mapToObj(index -> type + "/" + index)
-        .filter(id -> ObjectIds.getShardId(id, SHARD_COUNT) == shardId)
+        .filter(id -> ShardMap.createUniform(SHARD_COUNT, false).getShardId(id) == shardId)
         .findFirst()
         .orElseThrow();
   }
@@ -70,7 +72,7 @@ final class ReplicaPair implements ShardObserver, AutoCloseable {
       throw new UncheckedIOException(error);
     }
     restarted.objects.getView().close();
-    restarted = new ShardState(storage.createView(), SHARD_COUNT, 0);
+    restarted = new ShardState(storage.createView(), ShardMap.createUniform(SHARD_COUNT, false), 0);
     assertThat(StateDigest.computeParts(restarted)).as("after a restart").isEqualTo(expected);
   }
 

@@ -2,6 +2,7 @@ package dev.leasehold.store.shard.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.store.group.OutputBudget;
 import dev.leasehold.store.shard.Shard;
 import dev.leasehold.store.shard.leader.ShardContext;
@@ -20,7 +21,7 @@ class UnsavedBudgetTest {
     var context =
         new ShardContext(
             0,
-            ReplicaPair.SHARD_COUNT,
+            ShardMap.createUniform(ReplicaPair.SHARD_COUNT, false),
             null,
             Runnable::run,
             null,

@@ -3,6 +3,7 @@ package dev.leasehold.testkit.simulation;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import dev.leasehold.fuzz.FuzzTarget;
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.codec.ByteReader;
 import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.codec.Codec;
@@ -86,7 +87,7 @@ public final class ShardTarget implements FuzzTarget {
     ShardContext context =
         new ShardContext(
             0,
-            2,
+            ShardMap.createUniform(2, false),
             replica.loop,
             replica.loop,
             () -> new ClusterRouter(replica.loop, (_, _, _) -> {}, List.of("unreachable:1")),
@@ -101,7 +102,8 @@ public final class ShardTarget implements FuzzTarget {
       replica.host = host;
       host.restoreState(new MemoryStorage());
       host.startLeading(1, replica);
-      StoreServer server = new StoreServer(replica.loop, "fuzz", 2, List.of());
+      StoreServer server =
+          new StoreServer(replica.loop, "fuzz", ShardMap.createUniform(2, false), List.of());
       server.addGroup(host);
       Connection.Listener listener = server.createListener();
       listener.onOpened(replica);
