@@ -16,12 +16,15 @@ namespace Leasehold
         /// <summary>The object's version that the result reflects.</summary>
         public long Version { get; }
 
+        /// <exception cref="JsonSerializationException">An integer type would get a fraction.</exception>
         public T ConvertTo<T>()
         {
+            if (IntegerConverter.IsIntegerType(typeof(T))) IntegerConverter.RequireNoFraction(Result, typeof(T));
             if (Result is JValue) return Result.ToObject<T>();
             // Keys such as $id and $type are data.
             JsonSerializer serializer = JsonSerializer.CreateDefault();
             serializer.MetadataPropertyHandling = MetadataPropertyHandling.Ignore;
+            serializer.Converters.Add(new IntegerConverter());
             return Result.ToObject<T>(serializer);
         }
     }

@@ -25,6 +25,7 @@ internal static class ClientTest
         await ReportsTypedErrors();
         await RefusesUnpairedSurrogatesInIds();
         ConvertsKeysThatResembleMetadata();
+        RefusesToConvertFractionToInteger();
         await ReplacesRefusedToken();
         await ReadsServerTimeAgainAfterSleep();
         await PreservesValuesAndReportsRevocation(args[0]);
@@ -130,6 +131,40 @@ internal static class ClientTest
             AssertEqual(2, result.ConvertTo<Dictionary<string, string>>().Count);
         }
     }
+
+    private sealed class Receipt
+    {
+        public long? Gold { get; set; }
+    }
+
+    private static void RefusesToConvertFractionToInteger()
+    {
+        AssertConvertsOnlyIntegers<int>("X", value => value);
+        AssertConvertsOnlyIntegers<DayOfWeek>("X", value => (long)value);
+        AssertConvertsOnlyIntegers<short[]>("[X]", values => values[0]);
+        AssertConvertsOnlyIntegers<Receipt>("{\"gold\": X}", receipt => receipt.Gold.Value);
+        AssertConvertsOnlyIntegers<Dictionary<string, int>>("{\"gold\": X}", balances => balances["gold"]);
+        AssertEqual(2.5, ParseResult("[2.5]").ConvertTo<double[]>()[0]);
+        AssertEqual(null, ParseResult("{\"gold\": null}").ConvertTo<Receipt>().Gold);
+    }
+
+    /// <summary>Replaces the <c>X</c> in <paramref name="template"/> with numbers.</summary>
+    private static void AssertConvertsOnlyIntegers<T>(string template, Func<T, long> getNumber)
+    {
+        AssertEqual(2, getNumber(ParseResult(template.Replace("X", "2")).ConvertTo<T>()));
+        AssertEqual(2, getNumber(ParseResult(template.Replace("X", "2.0")).ConvertTo<T>()));
+        try
+        {
+            ParseResult(template.Replace("X", "2.5")).ConvertTo<T>();
+        }
+        catch (Newtonsoft.Json.JsonSerializationException)
+        {
+            return;
+        }
+        throw new Exception($"2.5 was converted to an integer of {typeof(T)}");
+    }
+
+    private static CallResult ParseResult(string json) => new CallResult(Newtonsoft.Json.Linq.JToken.Parse(json), 1);
 
     private static async Task ReplacesRefusedToken()
     {
