@@ -139,15 +139,17 @@ export interface FeedRestore {
 export interface FeedOptions {
   /** The name under which the position is stored. A new group starts at the topic's first entry. */
   group: string;
-  /** The offsets `from` to `to`, inclusive, are no longer retained. Default: `onError`. */
+  /** The offsets `from` to `to`, inclusive, are no longer retained. Without it, the group stops at a gap. */
   onGap?: (gap: { from: number; to: number }) => unknown;
   /**
    * A restore has undone every entry with an offset of at least `from`; remove those from your own data, and store `restore` there.
-   * Later batches use these offsets again. It is retried like `onBatch`. Default: `onError`.
+   * Later batches use these offsets again. It is retried like `onBatch`. Without it, the group stops at a restore.
    */
   onRestore?: (restore: FeedRestore) => unknown;
   /** Returns all that `onRestore` has stored. It is required with `onRestore`, and runs before each request for a batch. */
   loadRestores?: () => FeedRestore[] | Promise<FeedRestore[]>;
+  /** Continues after a restore without `onRestore`, for a consumer that keeps no data. */
+  ignoreRestores?: boolean;
   /** Gets the errors after which the client tries again, also those of `onBatch`. Default: `console.error`. */
   onError?: (error: unknown) => void;
 }

@@ -213,21 +213,24 @@ async function callErrorHandler(onError, error) {
  * @param {(entries: FeedEntry<any>[]) => unknown} onBatch
  * @returns {ClaimHandler}
  */
-export function createFeedHandler(topic, { onGap, onRestore, loadRestores }, onBatch) {
+export function createFeedHandler(topic, { onGap, onRestore, loadRestores, ignoreRestores }, onBatch) {
   if (onRestore && !loadRestores)
     throw new TypeError("onRestore requires loadRestores, which returns the restores that it has stored");
-  return async (callQueue, { from, to, restoreId }, entries, onError) => {
+  return async (callQueue, { from, to, restoreId }, entries) => {
     if (from === to) {
       if (onRestore) await onRestore({ id: restoreId, from });
-      else
-        onError(
-          new Error(
-            `A restore has undone the entries of ${topic} from offset ${from} on; the consumer has no onRestore`,
-          ),
+      else if (!ignoreRestores) {
+        throw new Error(
+          `A restore has undone the entries of ${topic} from offset ${from} on; the group waits for a consumer with onRestore or ignoreRestores`,
         );
+      }
     } else if (entries) await onBatch(entries.map((entry, index) => ({ ...entry, offset: from + index })));
     else if (onGap) await onGap({ from, to: to - 1 });
-    else onError(new Error(`Missed the entries ${from} to ${to - 1} of ${topic}; the consumer has no onGap`));
+    else {
+      throw new Error(
+        `The entries ${from} to ${to - 1} of ${topic} are no longer retained; the group waits for a consumer with onGap`,
+      );
+    }
     await callQueue("acknowledge", { from, to });
   };
 }

@@ -103,11 +103,30 @@ test("acknowledges a restore only when onRestore has succeeded", async (context)
   assert.deepEqual(calls.claim.at(-1).handledRestores, restores);
 });
 
-test("reports a restore to onError if there is no onRestore", async (context) => {
+test("reports a restore to onError, and does not acknowledge it, if there is no onRestore", async (context) => {
   const handleClaim = createFeedHandler("news", { group: "all" }, () => {});
-  const { errors, answerClaim } = await startConsumer(context, handleClaim);
+  const { calls, errors, answerClaim } = await startConsumer(context, handleClaim);
   await answerClaim(7, { from: 3, to: 3 });
   assert.match(errors[0], /restore.*news from offset 3/);
+  assert.equal(calls.acknowledge, undefined);
+});
+
+test("acknowledges a restore with ignoreRestores", async (context) => {
+  const handleClaim = createFeedHandler("news", { group: "all", ignoreRestores: true }, () => {});
+  const { calls, errors, answerClaim } = await startConsumer(context, handleClaim);
+  await answerClaim(7, { from: 3, to: 3 });
+  assert.deepEqual([errors, calls.acknowledge], [[], [{ from: 3, to: 3, restoreId: 7 }]]);
+});
+
+test("acknowledges a gap only with onGap", async (context) => {
+  const callQueue = context.mock.fn(async () => {});
+  const claim = { from: 0, to: 5, timeMs: 0, restoreId: 0, sentMs: 0 };
+  const deliverGap = (/** @type {object} */ options) =>
+    createFeedHandler("news", { group: "all", ...options }, () => {})(callQueue, claim, undefined, () => {});
+  await assert.rejects(deliverGap({}), /entries 0 to 4 of news/);
+  assert.equal(callQueue.mock.callCount(), 0);
+  await deliverGap({ onGap() {} });
+  assert.equal(callQueue.mock.callCount(), 1);
 });
 
 test("releases a request whose deadline may have passed while its claim was in flight", async (context) => {

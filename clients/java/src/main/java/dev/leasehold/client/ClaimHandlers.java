@@ -19,11 +19,24 @@ final class ClaimHandlers {
       QueueConsumer queue,
       QueueConsumer.Claim claim,
       Consumer<FeedBatch> onBatch,
-      RestoreHandler restores) {
+      FeedOptions options) {
+    RestoreHandler restoreHandler = options.restoreHandler();
+    Consumer<FeedOptions.Gap> onGap = options.onGap();
     if (claim.from() == claim.to()) {
-      restores.onRestore(new RestoreHandler.Restore(claim.restoreId(), claim.from()));
-    } else {
+      if (restoreHandler == null) {
+        throw new IllegalStateException(
+            "a restore has undone the entries from offset %d on; the group waits for a consumer with a RestoreHandler"
+                .formatted(claim.from()));
+      }
+      restoreHandler.onRestore(new RestoreHandler.Restore(claim.restoreId(), claim.from()));
+    } else if (!claim.entries().isEmpty()) {
       onBatch.accept(createBatch(claim));
+    } else if (onGap != null) {
+      onGap.accept(new FeedOptions.Gap(claim.from(), claim.to() - 1));
+    } else {
+      throw new IllegalStateException(
+          "the entries %d to %d are no longer retained; the group waits for a consumer with a gap handler"
+              .formatted(claim.from(), claim.to() - 1));
     }
     queue.endClaim(claim, "acknowledge", Map.of());
   }
@@ -39,7 +52,7 @@ final class ClaimHandlers {
               Instant.ofEpochMilli(entry.path("timeMs").asLong()),
               entry.path("data")));
     }
-    return new FeedBatch(claim.from(), entries, claim.to() - claim.from() - entries.size());
+    return new FeedBatch(claim.from(), entries);
   }
 
   static void answerRequest(

@@ -4,11 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Instant;
 import java.util.List;
 
-/**
- * The part of a feed that begins at {@code firstOffset}: either {@code entries}, or {@code
- * missedCount} entries that are no longer retained.
- */
-public record FeedBatch(long firstOffset, List<Entry> entries, long missedCount) {
+/** The part of a feed that begins at {@code firstOffset}. */
+public record FeedBatch(long firstOffset, List<Entry> entries) {
   /**
    * One {@code ctx.publish}.
    *

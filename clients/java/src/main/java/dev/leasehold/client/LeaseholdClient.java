@@ -149,29 +149,11 @@ public final class LeaseholdClient implements AutoCloseable {
 
   /**
    * Passes a topic's entries to {@code onBatch}, in order and at least once. The stored position of
-   * {@code group} advances when it returns. It needs a service token. A restore is only logged as
-   * an error.
+   * {@code group} advances when it returns. It needs a service token. The group stops at a
+   * restore or a gap.
    */
   public QueueConsumer consumeFeed(String topic, String group, Consumer<FeedBatch> onBatch) {
-    return consumeFeed(
-        topic,
-        group,
-        onBatch,
-        new RestoreHandler() {
-          @Override
-          public void onRestore(Restore restore) {
-            QueueConsumer.logError(
-                topic,
-                new IllegalStateException(
-                    "a restore has undone the entries from offset %d on; the consumer has no RestoreHandler"
-                        .formatted(restore.from())));
-          }
-
-          @Override
-          public List<Restore> loadRestores() {
-            return List.of();
-          }
-        });
+    return consumeFeed(topic, group, onBatch, FeedOptions.DEFAULTS);
   }
 
   /**
@@ -180,16 +162,13 @@ public final class LeaseholdClient implements AutoCloseable {
    */
   public QueueConsumer consumeFeed(
       String topic, String group, Consumer<FeedBatch> onBatch, RestoreHandler restores) {
-    Consumer<FeedBatch> logGap =
-        batch -> {
-          if (batch.missedCount() > 0) {
-            QueueConsumer.logError(
-                topic,
-                new IllegalStateException(
-                    "group %s missed %d entries from offset %d on, which have left the retention"
-                        .formatted(group, batch.missedCount(), batch.firstOffset())));
-          }
-        };
+    return consumeFeed(topic, group, onBatch, FeedOptions.DEFAULTS.withRestoreHandler(restores));
+  }
+
+  /** Like {@link #consumeFeed(String, String, Consumer)}, with handlers of restores and gaps. */
+  public QueueConsumer consumeFeed(
+      String topic, String group, Consumer<FeedBatch> onBatch, FeedOptions options) {
+    RestoreHandler restores = options.restoreHandler();
     return new QueueConsumer(
             this,
             "feed",
@@ -197,9 +176,9 @@ public final class LeaseholdClient implements AutoCloseable {
             group,
             1,
             error -> QueueConsumer.logError(topic, error),
-            restores::loadRestores,
+            restores == null ? List::of : restores::loadRestores,
             (queue, claim) ->
-                ClaimHandlers.deliverBatch(queue, claim, logGap.andThen(onBatch), restores))
+                ClaimHandlers.deliverBatch(queue, claim, onBatch, options))
         .start();
   }
 

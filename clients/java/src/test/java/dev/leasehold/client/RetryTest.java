@@ -63,6 +63,7 @@ class RetryTest {
   private volatile long deadlineMillis = 100;
   private volatile boolean isCallerUnreachable;
   private final AtomicInteger claimOffset = new AtomicInteger();
+  private volatile int feedRangeEnd;
   private volatile boolean changesSubject;
   private volatile long monotonicMillis;
   private volatile long sleptMillis;
@@ -519,6 +520,24 @@ class RetryTest {
         .containsExactly(new Notification.Gap(2, 10_001), createEvent(10_002));
   }
 
+  @ParameterizedTest
+  @CsvSource({"0", "5"})
+  void acknowledgesRestoreOrGapOnlyWithItsHandler(int rangeEnd) throws Exception {
+    feedRangeEnd = rangeEnd;
+    QueueConsumer stopped = client.consumeFeed("news", "all", batch -> {});
+    // The consumer has one slot, so the second claim follows the end of the first.
+    assertThat(List.of(queueMethods.take(), queueMethods.take())).containsOnly("claim");
+    stopped.close();
+    queueMethods.clear();
+    FeedOptions options =
+        rangeEnd == 0
+            ? FeedOptions.DEFAULTS.withRestoreHandler(RestoreHandler.IGNORE)
+            : FeedOptions.DEFAULTS.withGapHandler(gap -> {});
+    client.consumeFeed("news", "all", batch -> {}, options);
+    assertThat(List.of(queueMethods.take(), queueMethods.take()))
+        .containsExactly("claim", "acknowledge");
+  }
+
   private static Notification createEvent(long eventId) {
     return new Notification.Event(eventId, "hit", NullNode.instance);
   }
@@ -559,6 +578,17 @@ class RetryTest {
             TimeUnit.MILLISECONDS);
   }
 
+  /** Offers a range without entries, which is a restore or a gap. */
+  private void answerFeedRequest(String method, ObjectNode response) {
+    response.putNull("result");
+    if (method.equals("claim")) {
+      response.putObject("result").putArray("ranges").addObject().put("to", feedRangeEnd);
+    }
+    if (method.equals("claim") || method.equals("acknowledge")) {
+      queueMethods.add(method);
+    }
+  }
+
   private final class ScriptedHandler extends SimpleChannelInboundHandler<TextWebSocketFrame> {
     private boolean isSilent;
 
@@ -586,7 +616,9 @@ class RetryTest {
         answerQueueRequest(context, request.path("method").asText(), response);
         return;
       }
-      if (request.has("object") && !errors.isEmpty()) {
+      if (request.path("object").asText().startsWith("leasehold-feed/")) {
+        answerFeedRequest(request.path("method").asText(), response);
+      } else if (request.has("object") && !errors.isEmpty()) {
         response.set("error", errors.remove());
       } else {
         response.set(
