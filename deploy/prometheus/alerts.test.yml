@@ -157,3 +157,14 @@ tests:
         exp_alerts:
           - exp_labels: { shard: "0" }
             exp_annotations: { summary: "Shard 0 stops the sources of dead letters. Retry or discard the letters." }
+  - interval: 30s
+    input_series:
+      - series: leasehold_dead_letters_total{instance="worker-1"}
+        values: 0x20 1x60
+    alert_rule_test:
+      - { alertname: LeaseholdNewDeadLetters, eval_time: 10m }
+      - alertname: LeaseholdNewDeadLetters
+        eval_time: 11m
+        exp_alerts:
+          - exp_annotations: { summary: "A send, timer or hook has failed. See 'leasehold dead-letters list'." }
+      - { alertname: LeaseholdNewDeadLetters, eval_time: 30m }

@@ -51,6 +51,10 @@ groups:
         for: 2m
         annotations:
           summary: "{{ $value }} calls and messages wait on {{ $labels.instance }}."
+      - alert: LeaseholdNewDeadLetters
+        expr: sum(increase(leasehold_dead_letters_total[15m])) > 0
+        annotations:
+          summary: "A send, timer or hook has failed. See 'leasehold dead-letters list'."
       - alert: LeaseholdDeadLettersAlmostFull
         expr: leasehold_shard_dead_letter_bytes > 512 * 1024 * 1024
         annotations:

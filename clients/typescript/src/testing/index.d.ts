@@ -9,6 +9,15 @@ export interface TestWorldOptions {
   failoverAtEveryAwait?: boolean;
   /** Receives console output and script errors. By default they are printed to standard error. */
   onLog?(entry: LogEntry): void;
+  /** Receives the failures that have no caller. By default, the next request that would succeed rejects with them. */
+  onError?(error: UncaughtError): void;
+}
+
+/** A dead letter, or an error of a tick or migration. */
+export interface UncaughtError {
+  objectId: string;
+  method: string;
+  message: string;
 }
 
 export interface LogEntry {

@@ -14,14 +14,17 @@ const MAX_DURATION_MS = 3650 * 86_400_000;
 let host;
 
 /** @type {typeof Testing.createTestWorld} */
-export async function createTestWorld(directory, { seed = 1, failoverAtEveryAwait = false, onLog = printEntry } = {}) {
+export async function createTestWorld(
+  directory,
+  { seed = 1, failoverAtEveryAwait = false, onLog = printEntry, onError } = {},
+) {
   const options = {
     directory: toPath(directory),
     seed: requireInteger("seed", seed, Number.MIN_SAFE_INTEGER, Number.MAX_SAFE_INTEGER),
     failoverAtEveryAwait: Boolean(failoverAtEveryAwait),
   };
   if (!host || host.hasExited) host = new HostProcess();
-  const session = new WorldSession(host, onLog);
+  const session = new WorldSession(host, onLog, onError);
   await session.sendRequest("Create", options);
 
   return {

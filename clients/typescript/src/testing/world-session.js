@@ -1,10 +1,12 @@
 /** @import { HostProcess } from "./host-process.js" */
-/** @import { LogEntry } from "./index.js" */
+/** @import { LogEntry, UncaughtError } from "./index.js" */
 import { setImmediate } from "node:timers";
 import { createError, LeaseholdError } from "../errors.js";
 
 // A test runner's fake timers must not stop the world.
 const scheduleImmediate = setImmediate;
+
+const MAX_LISTED_ERROR_COUNT = 10;
 
 let worldCount = 0;
 
@@ -17,6 +19,9 @@ export class WorldSession {
   #worldId = ++worldCount;
   #host;
   #onLog;
+  #onError;
+  /** @type {UncaughtError[]} */
+  #unreportedErrors = [];
   #requestCount = 0;
   /** @type {{ id: number, request: object }[]} */
   #unsentRequests = [];
@@ -29,8 +34,10 @@ export class WorldSession {
   /**
    * @param {HostProcess} host
    * @param {(entry: LogEntry) => void} onLog
+   * @param {(error: UncaughtError) => void} [onError] By default, the next request that succeeds rejects instead.
    */
-  constructor(host, onLog) {
+  constructor(host, onLog, onError = (error) => this.#unreportedErrors.push(error)) {
+    this.#onError = onError;
     this.#host = host;
     this.#onLog = onLog;
   }
@@ -55,7 +62,7 @@ export class WorldSession {
   }
 
   close() {
-    return (this.#closed ??= this.sendRequest("Close").then(() =>
+    return (this.#closed ??= this.sendRequest("Close").finally(() =>
       this.#rejectRequests(new Error("the test world was closed while this request was pending")),
     ));
   }
@@ -68,10 +75,12 @@ export class WorldSession {
         const output = await this.#host.runStep({ worldId: this.#worldId, requests: this.#unsentRequests.splice(0) });
         this.timeMs = output.timeMillis;
         for (const entry of output.logs) this.#onLog(entry);
+        for (const error of output.errors) this.#onError(error);
         for (const { id, result, problem } of output.responses) {
           const request = this.#openRequests.get(id);
           this.#openRequests.delete(id);
           if (problem) request?.reject(createError(problem));
+          else if (this.#unreportedErrors.length > 0) request?.reject(describeErrors(this.#unreportedErrors.splice(0)));
           else request?.resolve(result);
         }
         await new Promise((resolve) => scheduleImmediate(resolve));
@@ -88,4 +97,12 @@ export class WorldSession {
     this.#openRequests.clear();
     this.#unsentRequests = [];
   }
+}
+
+/** @param {UncaughtError[]} errors */
+function describeErrors(errors) {
+  const lines = errors
+    .slice(0, MAX_LISTED_ERROR_COUNT)
+    .map(({ objectId, method, message }) => `${objectId} ${method}: ${message}`);
+  return new Error([`${errors.length} handler(s) failed with no caller to receive the error:`, ...lines].join("\n"));
 }

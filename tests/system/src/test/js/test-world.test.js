@@ -156,7 +156,7 @@ test("imports all objects or none", async (context) => {
 
 test("reports the error of a send, and ends an infinite loop", async (context) => {
   const entries = [];
-  const world = await startWorld(context, { onLog: (entry) => entries.push(entry) });
+  const world = await startWorld(context, { onLog: (entry) => entries.push(entry), onError() {} });
   await world.call("box/1", "post", { method: "fail" });
   await world.waitUntilIdle();
   assert.deepEqual(
@@ -164,6 +164,33 @@ test("reports the error of a send, and ends an infinite loop", async (context) =
     [["script_error", "box/receiver"]],
   );
   await assert.rejects(world.call("box/1", "loop"), /CPU limit/);
+});
+
+test("rejects the next request after an error that no caller has received", async (context) => {
+  const world = await startWorld(context, undefined, {
+    "scripts/bomb.js": `import { defineObject } from "leasehold";
+      export default defineObject({
+        init: () => ({ isArmed: false }),
+        tickIntervalMs: 1000,
+        tick(ctx) { if (ctx.state.isArmed) throw new Error("exploded"); },
+        methods: {
+          setArmed(ctx, isArmed) { ctx.state.isArmed = isArmed; },
+          scheduleFailure: (ctx) => ctx.setTimer("fuse", 5000, "fail"),
+          fail() { throw new Error("burnt"); },
+          catchFailure: (ctx) => ctx.call("box/1", "fail").catch(() => "caught"),
+        },
+      });`,
+  });
+  const post = (method) => world.call("box/1", "post", { method }).then(() => world.waitUntilIdle());
+  await assert.rejects(post("fail"), /box\/receiver fail: .*broken/);
+  await assert.rejects(post("decline"), /box\/receiver decline: .*too_far/);
+  await world.call("bomb/1", "scheduleFailure");
+  await assert.rejects(world.advanceTime(6000), /bomb\/1 fail: .*burnt/);
+  await world.call("bomb/1", "setArmed", true);
+  await assert.rejects(world.advanceTime(1000), /bomb\/1 tick: .*exploded/);
+  await world.call("bomb/1", "setArmed", false);
+  assert.equal((await world.call("bomb/1", "catchFailure")).result, "caught");
+  await world.advanceTime(5000);
 });
 
 test("times out in virtual time, and rejects pending requests on close", async (context) => {

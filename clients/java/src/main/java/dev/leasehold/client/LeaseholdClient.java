@@ -149,8 +149,8 @@ public final class LeaseholdClient implements AutoCloseable {
 
   /**
    * Passes a topic's entries to {@code onBatch}, in order and at least once. The stored position of
-   * {@code group} advances when it returns. It needs a service token. The group stops at a
-   * restore or a gap.
+   * {@code group} advances when it returns. It needs a service token. The group stops at a restore
+   * or a gap.
    */
   public QueueConsumer consumeFeed(String topic, String group, Consumer<FeedBatch> onBatch) {
     return consumeFeed(topic, group, onBatch, FeedOptions.DEFAULTS);
@@ -177,8 +177,7 @@ public final class LeaseholdClient implements AutoCloseable {
             1,
             error -> QueueConsumer.logError(topic, error),
             restores == null ? List::of : restores::loadRestores,
-            (queue, claim) ->
-                ClaimHandlers.deliverBatch(queue, claim, onBatch, options))
+            (queue, claim) -> ClaimHandlers.deliverBatch(queue, claim, onBatch, options))
         .start();
   }
 

@@ -60,6 +60,7 @@ final class HostedWorld implements AutoCloseable {
   private final VirtualClock clock;
   private final WorldClock worldClock;
   private final RandomGenerator callIdRandom;
+  private final UncaughtErrors uncaughtErrors;
 
   HostedWorld(ReleaseLibrary library, TestRequest.Create options) throws IOException {
     this.library = library;
@@ -77,12 +78,18 @@ final class HostedWorld implements AutoCloseable {
     gateway = new SimulatedGateway(cluster);
     clock = new VirtualClock(cluster);
     worldClock = new WorldClock(cluster, gateway, clock);
+    uncaughtErrors = new UncaughtErrors(cluster);
     callIdRandom = new SplittableRandom(options.seed());
     updateGateway();
   }
 
   VirtualClock getClock() {
     return clock;
+  }
+
+  /** Must precede {@link #takeLogEntries}. */
+  List<UncaughtErrors.UncaughtError> collectUncaughtErrors() {
+    return uncaughtErrors.collectErrors();
   }
 
   List<ScriptLogEntry> takeLogEntries() {

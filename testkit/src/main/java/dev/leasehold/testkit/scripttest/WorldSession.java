@@ -33,7 +33,11 @@ final class WorldSession {
 
   record Response(long id, @Nullable Object result, @Nullable Problem problem) {}
 
-  record StepOutput(long timeMillis, List<Response> responses, List<ScriptLogEntry> logs) {}
+  record StepOutput(
+      long timeMillis,
+      List<Response> responses,
+      List<ScriptLogEntry> logs,
+      List<UncaughtErrors.UncaughtError> errors) {}
 
   private final ReleaseLibrary library;
   private final List<Response> responses = new ArrayList<>();
@@ -60,14 +64,16 @@ final class WorldSession {
     }
     HostedWorld current = world;
     if (current == null) {
-      return new StepOutput(0, responses, List.of());
+      return new StepOutput(0, responses, List.of(), List.of());
     }
     current.getClock().runUntil(() -> !responses.isEmpty());
+    List<UncaughtErrors.UncaughtError> errors = current.collectUncaughtErrors();
     if (requests.stream().anyMatch(numbered -> numbered.request() instanceof TestRequest.Close)) {
       current.close();
       world = null;
     }
-    return new StepOutput(current.getClock().getTimeMillis(), responses, current.takeLogEntries());
+    return new StepOutput(
+        current.getClock().getTimeMillis(), responses, current.takeLogEntries(), errors);
   }
 
   private CompletableFuture<?> startRequest(TestRequest request) {

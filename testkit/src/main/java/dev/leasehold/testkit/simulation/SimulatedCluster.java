@@ -384,7 +384,7 @@ public final class SimulatedCluster {
   }
 
   /** Returns the sum of a counter over all workers. */
-  long readWorkerCounter(String name) {
+  public long readWorkerCounter(String name) {
     return (long) workerMeters.get(name).functionCounter().count();
   }
 
