@@ -277,11 +277,24 @@
   </build>
 
   <profiles>
-    <!-- Runs tests without compiling. bin/test activates this profile in its second run. -->
+    <!-- Runs tests without compiling. bin/test activates this profile in its concurrent test runs. -->
     <profile>
       <id>prebuilt</id>
       <build>
         <plugins>
+          <plugin>
+            <artifactId>maven-resources-plugin</artifactId>
+            <configuration>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <!-- A run deletes this directory when it ends. -->
+              <tempDir>surefire-${leasehold.testRun}</tempDir>
+            </configuration>
+          </plugin>
           <plugin>
             <artifactId>maven-compiler-plugin</artifactId>
             <configuration>
