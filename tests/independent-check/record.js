@@ -100,6 +100,15 @@ export const getScheduleOrigin = (ticks) =>
   Math.min(...ticks.map(([number, timeMs]) => timeMs - number * TICK_INTERVAL_MS));
 
 /**
+ * Returns whether the latest ticks were on time. A late clock catches up at twice its rate, so it has no three ticks in a
+ * row at the normal interval.
+ * @param {number[][]} ticks
+ */
+export const hasSteadyTicks = (ticks) =>
+  ticks.length >= 3 &&
+  ticks.slice(-3).every((tick) => getScheduleOrigin([tick]) - getScheduleOrigin(ticks) < TICK_INTERVAL_MS / 10);
+
+/**
  * Returns the delay of the last tick against the schedule of the ticks before `firstFaultMs`.
  * @param {number[][]} ticks @param {number} firstFaultMs
  */

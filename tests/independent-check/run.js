@@ -14,6 +14,7 @@ import { getBackupDirectory, injectFaults, measureInterval } from "./faults.js";
 import {
   CLOCKS,
   getFinalTickDelay,
+  hasSteadyTicks,
   IMPORT_TOKEN,
   isFinal,
   ITEMS,
@@ -128,8 +129,11 @@ async function recordFaults(cluster, worldDirectory, record) {
     runScenarios(client, record, signal),
     recordLeases(client, record, signal),
   ]);
-  // The ticks before the first fault define each clock's schedule.
+  // The ticks before the first fault define each clock's schedule, so some of them must be on time.
   await sleep(4 * TICK_INTERVAL_MS);
+  await Promise.all(
+    CLOCKS.map((id) => waitUntil(async () => hasSteadyTicks((await client.inspectObject(id)).state.ticks))),
+  );
   await injectFaults(cluster, workload, worldDirectory, record);
   await sleep(2000);
   if (record.isShort)
