@@ -38,12 +38,17 @@ final class RetainedLogLimit {
 
   /** Returns false if {@link #checkExceeded} would change nothing and return false. */
   boolean needsCheck(Activation activation) {
+    // The upper bound needs no read of the oldest handler, which is rarely in a cache.
     return activation.isAwaitingShard()
-        || activation.getScript().getRetainedLogBytes() > maxBytes / 2;
+        || (activation.getScript().getHandlerLogBytes() > maxBytes / 2
+            && activation.getScript().getRetainedLogBytes() > maxBytes / 2);
   }
 
   /** Begins or ends the wait for a shard, and returns whether the oldest handler must fail. */
   boolean checkExceeded(Activation activation) {
+    if (!needsCheck(activation)) {
+      return false;
+    }
     long retainedBytes = activation.getScript().getRetainedLogBytes();
     long nowNanos = clock.getNanoTime();
     if (retainedBytes > maxBytes / 2 && !areAllShardsReachable.getAsBoolean()) {
