@@ -37,8 +37,20 @@ public interface ScriptInstance {
 
   /** Iterates over {@code sections} once. {@code guard} also applies to the later decoding. */
   static ScriptInstance load(String objectId, Iterable<byte[]> sections, HeapGuard guard) {
-    return new LoggedInstance(objectId, sections, guard);
+    ScriptInstance instance = createEmpty(objectId);
+    instance.appendSections(sections, guard);
+    instance.endLoad();
+    return instance;
   }
+
+  /**
+   * Loads the next sections into a result of {@link #createEmpty}. Until {@link #endLoad}, only
+   * {@link #decodeState} and the replay may proceed, as far as the sections reach.
+   */
+  void appendSections(Iterable<byte[]> sections, HeapGuard guard);
+
+  /** Declares that no further section follows. */
+  void endLoad();
 
   /** Call it before dropping an instance, which its handlers' release would otherwise retain. */
   void detachFromRelease();

@@ -122,8 +122,19 @@ public final class ObjectLog {
    * Iterates over {@code log} once. {@code guard} also applies to the later decoding of the state.
    */
   public static ObjectLog load(String objectId, Iterable<byte[]> log, HeapGuard guard) {
+    ObjectLog loaded = createEmpty(objectId);
+    loaded.appendLog(objectId, log, guard);
+    loaded.script.endLoad();
+    return loaded;
+  }
+
+  /**
+   * Loads the next records into a result of {@link #createEmpty}. {@link ScriptInstance#endLoad}
+   * must follow the last ones. After an exception, this instance is unusable.
+   */
+  public void appendLog(String objectId, Iterable<byte[]> log, HeapGuard guard) {
     try {
-      return decodeSections(objectId, log, guard);
+      decodeSections(objectId, log, guard);
     } catch (DecodingException | HeapGuard.FullHeapException error) {
       throw error;
     } catch (RuntimeException error) {
@@ -132,16 +143,9 @@ public final class ObjectLog {
     }
   }
 
-  private static ObjectLog decodeSections(String objectId, Iterable<byte[]> log, HeapGuard guard) {
-    ExchangeAgent exchanges = new ExchangeAgent(objectId);
-    Schedule schedule = new Schedule();
+  private void decodeSections(String objectId, Iterable<byte[]> log, HeapGuard guard) {
     ArrayDeque<byte[]> scriptSections = new ArrayDeque<>();
-    long logBytes = 0;
-    long version = 0;
-    long contentVersion = 0;
-    List<SkippedVersions> skippedVersions = new ArrayList<>(0);
-    SleepTable sleeps = null;
-    boolean isHandlerSnapshotRequested = false;
+    List<SkippedVersions> skipped = new ArrayList<>(skippedVersions);
     for (byte[] element : log) {
       logBytes += element.length;
       ByteReader input = new ByteReader(element);
@@ -153,22 +157,19 @@ public final class ObjectLog {
           case VERSION_SECTION -> {
             version = input.readLong();
             contentVersion = version;
-            skippedVersions.clear();
+            skipped.clear();
           }
           case SKIPPED_VERSIONS_SECTION -> {
-            skippedVersions.add(SkippedVersions.CODEC.read(input));
-            version = Math.max(version, skippedVersions.getLast().last());
+            skipped.add(SkippedVersions.CODEC.read(input));
+            version = Math.max(version, skipped.getLast().last());
           }
           case NEXT_VERSION_SECTION -> {
             contentVersion = ++version;
-            skippedVersions.clear();
+            skipped.clear();
           }
           case SAME_CONTENT_SECTION -> version++;
           case CONTENT_VERSION_SECTION -> contentVersion = input.readLong();
-          case SLEEP_SECTION -> {
-            sleeps = sleeps == null ? new SleepTable() : sleeps;
-            sleeps.loadChange(input);
-          }
+          case SLEEP_SECTION -> getOrCreateSleeps().loadChange(input);
           case HANDLER_SNAPSHOT_REQUEST_SECTION -> isHandlerSnapshotRequested = true;
           case SCRIPT_SECTION -> scriptSections.add(input.readBytes());
           default ->
@@ -181,19 +182,12 @@ public final class ObjectLog {
         }
       }
     }
-    ScriptInstance script =
-        scriptSections.isEmpty()
-            ? ScriptInstance.createEmpty(objectId)
-            : ScriptInstance.load(objectId, Segments.drainQueue(scriptSections), guard);
-    ObjectLog loaded = new ObjectLog(script, exchanges, schedule);
-    loaded.logBytes = logBytes;
-    loaded.isHandlerSnapshotRequested = isHandlerSnapshotRequested;
-    loaded.version = version;
-    loaded.contentVersion = contentVersion;
-    loaded.skippedVersions = List.copyOf(skippedVersions);
-    loaded.sleeps = sleeps == null || sleeps.size() == 0 ? null : sleeps;
-    loaded.compactedBytes = (long) exchanges.getLedger().getItemCount() * ESTIMATED_ITEM_BYTES;
-    return loaded;
+    if (!scriptSections.isEmpty()) {
+      script.appendSections(Segments.drainQueue(scriptSections), guard);
+    }
+    skippedVersions = List.copyOf(skipped);
+    sleeps = sleeps == null || sleeps.size() == 0 ? null : sleeps;
+    compactedBytes = (long) exchanges.getLedger().getItemCount() * ESTIMATED_ITEM_BYTES;
   }
 
   public ScriptInstance getScript() {
@@ -501,7 +495,10 @@ public final class ObjectLog {
       version = getNextVersion();
       if (hasContentChanges()) {
         contentVersion = version;
-        skippedVersions = List.of();
+        // The store of a reference costs a barrier of the collector in every turn.
+        if (!skippedVersions.isEmpty()) {
+          skippedVersions = List.of();
+        }
       }
       output.writeByte(contentVersion == version ? NEXT_VERSION_SECTION : SAME_CONTENT_SECTION);
     }

@@ -48,18 +48,23 @@ final class HandlerReplay {
   }
 
   private void beginPass() {
-    for (Handler handler : instance.listAllHandlers()) {
-      if (!handler.isStopped()) {
-        GraalRelease release = getRelease(handler);
-        var mode = release.listReplayModes(handler).get(failedModeCounts.get(handler.id));
-        handler.continuation = new Continuation(release.getVariant(mode));
-      }
-    }
     builder = log.takeBuilder();
     needsAnotherPass = false;
     if (maxReadBytes > 0) {
       snapshotBuilder = new HandlerSnapshotBuilder(instance, builder.tree, maxReadBytes);
     }
+  }
+
+  private void beginHandler(@Nullable Handler handler) {
+    if (handler != null && !handler.isStopped()) {
+      GraalRelease release = getRelease(handler);
+      var mode = release.listReplayModes(handler).get(failedModeCounts.get(handler.id));
+      handler.continuation = new Continuation(release.getVariant(mode));
+    }
+  }
+
+  boolean hasNextEntry() {
+    return builder.hasNextEntry();
   }
 
   private GraalRelease getRelease(Handler handler) {
@@ -73,8 +78,11 @@ final class HandlerReplay {
   @Nullable StateTree replayNextEntry() {
     if (builder.hasNextEntry()) {
       LogEntry entry = builder.applyNextEntry(this::replayStep);
-      if (snapshotBuilder != null && entry instanceof LogEntry.Suspension suspension) {
-        snapshotBuilder.addSuspension(suspension);
+      if (entry instanceof LogEntry.Suspension suspension) {
+        beginHandler(instance.findHandler(suspension.handlerId()));
+        if (snapshotBuilder != null) {
+          snapshotBuilder.addSuspension(suspension);
+        }
       }
       return null;
     } else if (needsAnotherPass) {

@@ -97,16 +97,22 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
     this.typeName = ObjectIds.getType(objectId).intern();
   }
 
-  public LoggedInstance(String objectId, Iterable<byte[]> sections, HeapGuard guard) {
-    this(objectId);
-    SavedLog log = new SavedLog(sections, guard);
-    stateVersion = log.stateVersion;
-    nextHandlerId = log.nextHandlerId;
+  @Override
+  public void appendSections(Iterable<byte[]> sections, HeapGuard guard) {
+    SavedLog log = savedLog;
+    int startIndex = log == null ? 0 : log.entries.size();
+    if (log == null) {
+      log = new SavedLog(sections, guard);
+      savedLog = log;
+      stateVersion = log.stateVersion;
+      nextHandlerId = log.nextHandlerId;
+      storedHandlerSnapshotBytes = log.handlerSnapshotBytes;
+    } else {
+      log.appendSections(sections);
+    }
     unfinishedSnapshotHandlerId = log.unfinishedSnapshotHandlerId;
     hasLog = log.byteSize > 0;
-    savedLog = log;
-    storedHandlerSnapshotBytes = log.handlerSnapshotBytes;
-    for (LogEntry entry : log.entries) {
+    for (LogEntry entry : log.entries.subList(startIndex, log.entries.size())) {
       switch (entry) {
         case LogEntry.Change _ -> {}
         case LogEntry.StateVersion(int version) -> stateVersion = version;
@@ -136,6 +142,13 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
           }
         }
       }
+    }
+  }
+
+  @Override
+  public void endLoad() {
+    if (savedLog != null) {
+      savedLog.isComplete = true;
     }
   }
 
@@ -174,9 +187,12 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
 
   @Override
   public void decodeState() {
-    if (getHandlerCount() == 0) {
+    if (savedLog == null || replay != null) {
+      return;
+    }
+    if (savedLog.isComplete && getHandlerCount() == 0) {
       getTree();
-    } else if (savedLog != null) {
+    } else {
       savedLog.buildPrefix();
     }
   }
@@ -190,7 +206,16 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
 
   @Override
   public boolean needsReplay() {
-    return savedLog != null && getHandlerCount() > 0;
+    return savedLog != null && canContinueReplay(savedLog);
+  }
+
+  /** A replay that has begun also applies the sections in which its handlers have ended. */
+  private boolean canContinueReplay(SavedLog log) {
+    if (replay != null) {
+      return log.isComplete || replay.hasNextEntry();
+    }
+    // The check for ambiguous keys needs the state that the replay would take.
+    return getHandlerCount() > 0 && (log.isComplete || !log.mayBeAmbiguous());
   }
 
   @Override

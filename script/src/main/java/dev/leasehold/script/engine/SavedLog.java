@@ -64,6 +64,12 @@ final class SavedLog {
 
   long byteSize;
 
+  /** False while {@link #appendSections} may follow, whose deltas can name any node. */
+  boolean isComplete;
+
+  private boolean hasBase;
+  private boolean isKnownUnambiguous;
+
   /** The result of {@link #buildPrefix}, until {@link #takeBuilder}. */
   private @Nullable StateBuilder prefix;
 
@@ -77,7 +83,27 @@ final class SavedLog {
     this.guard = guard;
     List<byte[]> chunks = new ArrayList<>();
     List<byte[]> handlerChunks = new ArrayList<>();
-    boolean hasBase = false;
+    readSections(sections, chunks, handlerChunks);
+    snapshot = joinChunks(chunks, guard);
+    byte[] handlerSnapshot = joinChunks(handlerChunks, guard);
+    handlerSnapshotBytes = handlerSnapshot.length;
+    HandlerSnapshot handlers = HandlerSnapshot.decode(handlerSnapshot);
+    earlierEntries = handlers.entries();
+    entries.addAll(0, handlers.removedNodes().stream().map(LogEntry.Change::new).toList());
+    entries.addAll(0, earlierEntries.stream().map(HandlerSnapshot.Entry::logEntry).toList());
+    trackHandlers(0);
+    legacyDeltas = new LegacyDeltas(entries, /* isRepaired= */ handlerSnapshotBytes > 0);
+  }
+
+  /** Adds the sections that follow the earlier ones. The base snapshot precedes them whole. */
+  void appendSections(Iterable<byte[]> sections) {
+    int startIndex = entries.size();
+    readSections(sections, List.of(), List.of());
+    trackHandlers(startIndex);
+  }
+
+  private void readSections(
+      Iterable<byte[]> sections, List<byte[]> chunks, List<byte[]> handlerChunks) {
     boolean isInBaseSnapshot = false;
     for (byte[] section : sections) {
       ByteReader input = new ByteReader(section);
@@ -111,21 +137,16 @@ final class SavedLog {
     if (!hasBase && byteSize > 0) {
       throw new DecodingException("The object log has neither a snapshot nor a first delta");
     }
-    snapshot = joinChunks(chunks, guard);
-    byte[] handlerSnapshot = joinChunks(handlerChunks, guard);
-    handlerSnapshotBytes = handlerSnapshot.length;
-    HandlerSnapshot handlers = HandlerSnapshot.decode(handlerSnapshot);
-    earlierEntries = handlers.entries();
-    entries.addAll(0, handlers.removedNodes().stream().map(LogEntry.Change::new).toList());
-    entries.addAll(0, earlierEntries.stream().map(HandlerSnapshot.Entry::logEntry).toList());
-    for (LogEntry entry : entries) {
+  }
+
+  private void trackHandlers(int startIndex) {
+    for (LogEntry entry : entries.subList(startIndex, entries.size())) {
       if (entry instanceof LogEntry.Suspension suspension) {
         unfinishedHandlerIds.add(suspension.handlerId());
       } else if (entry instanceof LogEntry.Finish(long handlerId)) {
         unfinishedHandlerIds.remove(handlerId);
       }
     }
-    legacyDeltas = new LegacyDeltas(entries, /* isRepaired= */ handlerSnapshotBytes > 0);
   }
 
   /** Leaves {@code chunks} empty. */
@@ -184,6 +205,7 @@ final class SavedLog {
       loadSnapshotIfDue();
       bytesSinceRelease += getChanges(entry).length;
       if (bytesSinceRelease > RELEASE_INTERVAL_BYTES
+          && isComplete
           && nextIndex >= Math.max(earlierEntries.size(), legacyDeltas.getEndIndex())) {
         releaseUnusedNodes();
       }
@@ -239,12 +261,14 @@ final class SavedLog {
 
   /** Rules out ambiguous keys where that takes no work which a replay would have to repeat. */
   boolean mayBeAmbiguous() {
-    if (legacyDeltas.getEndIndex() == 0) {
+    if (legacyDeltas.getEndIndex() == 0 || isKnownUnambiguous) {
       return false;
     }
     buildPrefix();
-    return requireNonNull(prefix).nextIndex < legacyDeltas.getEndIndex()
-        || prefix.tree.hasLoadedAmbiguousDelta();
+    isKnownUnambiguous =
+        requireNonNull(prefix).nextIndex >= legacyDeltas.getEndIndex()
+            && !prefix.tree.hasLoadedAmbiguousDelta();
+    return !isKnownUnambiguous;
   }
 
   long estimateHeapBytes() {

@@ -6,5 +6,7 @@ enum ReloadMode {
   /** Discards the instance and loads it from all deltas. */
   FROM_DELTAS,
   /** Also writes a complete snapshot, and cuts the log when that is allowed. */
-  FROM_SNAPSHOTS
+  FROM_SNAPSHOTS,
+  /** Loads and replays the log in parts, as the destination of a handoff does. */
+  FROM_PARTS
 }

@@ -8,6 +8,7 @@ import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.protocol.release.Release;
 import dev.leasehold.protocol.release.ReleaseManifest;
 import dev.leasehold.script.HandlerKind;
+import dev.leasehold.script.HeapGuard;
 import dev.leasehold.script.Invocation;
 import dev.leasehold.script.LoadedRelease;
 import dev.leasehold.script.PlanResult;
@@ -209,7 +210,28 @@ final class TestObject {
   }
 
   void reload() {
-    instance = ScriptInstance.load(OBJECT_ID, sections);
+    instance =
+        mode == ReloadMode.FROM_PARTS ? loadInParts() : ScriptInstance.load(OBJECT_ID, sections);
     snapshotStart = -1;
+  }
+
+  /** Each of the last three deltas arrives after the earlier sections were decoded and replayed. */
+  private ScriptInstance loadInParts() {
+    int tailIndex = sections.size();
+    while (tailIndex > Math.max(1, sections.size() - 3)
+        && sections.get(tailIndex - 1)[0] == SavedLog.DELTA) {
+      tailIndex--;
+    }
+    ScriptInstance copy = ScriptInstance.createEmpty(OBJECT_ID);
+    copy.appendSections(sections.subList(0, tailIndex), HeapGuard.NONE);
+    for (byte[] section : sections.subList(tailIndex, sections.size())) {
+      copy.decodeState();
+      while (copy.needsReplay()) {
+        copy.continueReplay(host::getRelease, 0);
+      }
+      copy.appendSections(List.of(section), HeapGuard.NONE);
+    }
+    copy.endLoad();
+    return copy;
   }
 }
