@@ -55,7 +55,7 @@ read_documented_variables() {
   awk -v role="${1%-*}" '
     /LEASEHOLD_NAME=/ { is_in_block = applies = 1 }
     is_in_block && /```/ { exit }
-    is_in_block && $1 == "#" { applies = index(tolower($2), role); next }
+    is_in_block && $1 == "#" { applies = index(tolower($0), role); next }
     applies { print $1 }' "$checkout/docs/operations.md"
 }
 

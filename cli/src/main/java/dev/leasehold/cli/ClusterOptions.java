@@ -28,7 +28,8 @@ public final class ClusterOptions {
   @Option(
       names = "--url",
       paramLabel = "URL",
-      description = "URL of a worker, or several separated by commas. Default: LEASEHOLD_URL.")
+      description =
+          "URL of a gateway or worker, or several separated by commas. Default: LEASEHOLD_URL.")
   private @Nullable String urls;
 
   @Option(
@@ -80,13 +81,13 @@ public final class ClusterOptions {
     return LocalCluster.open(Path.of(configured == null ? DEFAULT_DATA_DIRECTORY : configured));
   }
 
-  /** Returns a client, which also provides the worker URLs and the token. */
+  /** Returns a client, which also provides the API URLs and the token. */
   public AdminClient createAdminClient() throws IOException {
     String urlList = findUrls();
     if (isLocal() || urlList == null) {
       LocalCluster cluster = openLocalCluster();
       return cluster.createAdminClient(
-          cluster.getWorkers(),
+          cluster.getApiNodes(),
           readToken(tokenFile == null ? cluster.getAdminTokenFile() : tokenFile));
     }
     String tokenPath =

@@ -29,6 +29,7 @@ import dev.leasehold.cli.data.RestoreCommand;
 import dev.leasehold.cli.demo.DemoCommand;
 import dev.leasehold.cli.node.CertificatesCommand;
 import dev.leasehold.cli.node.DevCommand;
+import dev.leasehold.cli.node.GatewayCommand;
 import dev.leasehold.cli.node.StoreCommand;
 import dev.leasehold.cli.node.WorkerCommand;
 import java.security.Security;
@@ -47,6 +48,7 @@ import picocli.CommandLine.Command;
       ClusterCommand.class,
       StoreCommand.class,
       WorkerCommand.class,
+      GatewayCommand.class,
       CertificatesCommand.class,
       DeployCommand.class,
       PromoteCommand.class,

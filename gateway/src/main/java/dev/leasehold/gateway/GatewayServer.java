@@ -19,6 +19,7 @@ import dev.leasehold.protocol.release.ReleaseManifest;
 import dev.leasehold.protocol.shard.GatewayMessage;
 import dev.leasehold.protocol.shard.WorldSettings;
 import dev.leasehold.transport.ClusterRouter;
+import dev.leasehold.transport.ShardLinks;
 import dev.leasehold.transport.control.ControlClient;
 import dev.leasehold.transport.netty.NettyEventLoop;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -33,7 +34,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
@@ -41,7 +41,7 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A worker's public HTTP and WebSocket server.
+ * The public HTTP and WebSocket server.
  *
  * <p>Each event loop has its own client connections, {@link Forwarder} and links to the shards, so
  * a call goes from socket to socket on one thread. The loops share only the token cache, the
@@ -73,14 +73,13 @@ public final class GatewayServer implements AutoCloseable {
    *
    * @param routers one unstarted router for each gateway thread, on a {@link NettyEventLoop}. The
    *     server starts and closes the routers, but not their loops.
-   * @param leaseCheck whether this worker has a confirmed lease on a shard; called for every call
    * @param clockMillis the cluster's Unix time, for call IDs and tokens
    * @param routes served besides the object API and the built-in assets
    */
   public GatewayServer(
       GatewayConfig config,
       List<ClusterRouter> routers,
-      IntPredicate leaseCheck,
+      ShardLinks links,
       LongSupplier clockMillis,
       Routes routes,
       MeterRegistry registry)
@@ -91,7 +90,7 @@ public final class GatewayServer implements AutoCloseable {
     AssetRoutes.register(routes);
     for (ClusterRouter router : routers) {
       var nettyLoop = ((NettyEventLoop) router.getLoop()).getNettyLoop();
-      Forwarder forwarder = new Forwarder(router.getLoop(), leaseCheck);
+      Forwarder forwarder = new Forwarder(router.getLoop(), links);
       ObjectApi api = new ObjectApi(router.getLoop(), clockMillis, forwarder, quotas, metrics);
       ClientConnections connections =
           new ClientConnections(
@@ -170,16 +169,24 @@ public final class GatewayServer implements AutoCloseable {
   }
 
   /**
-   * Returns the {@link Readiness} of the worker. It blocks, so it must not run on a gateway loop.
+   * Returns the {@link Readiness} of the process. It blocks, so it must not run on a gateway loop.
    *
-   * @param areExecutorsReady whether the worker can run turns for every shard
+   * @param areExecutorsReady false if the process has executors that cannot run turns yet
    */
   public boolean isReady(boolean areExecutorsReady) {
     return !isClosing
         && authenticator.hasKeys()
-        && readiness.isReady(
-            areExecutorsReady && testEveryForwarder(Forwarder::reachesEveryShard),
-            System.nanoTime());
+        && readiness.isReady(areExecutorsReady && reachesEveryShard(), System.nanoTime());
+  }
+
+  /** Blocks, so it must not run on a gateway loop. */
+  public boolean reachesEveryShard() {
+    return testEveryForwarder(Forwarder::reachesEveryShard);
+  }
+
+  /** Returns whether the gateway has its keys and reaches a shard. It does not block. */
+  public boolean isServing() {
+    return authenticator.hasKeys() && readiness.hasRecentContact(System.nanoTime());
   }
 
   /**
@@ -209,7 +216,7 @@ public final class GatewayServer implements AutoCloseable {
 
   /**
    * Refuses new calls, waits for the forwarded ones, and then closes all connections. Call it while
-   * the worker still has its leases, and not on a gateway loop.
+   * the links are still confirmed, and not on a gateway loop.
    */
   @Override
   public void close() {

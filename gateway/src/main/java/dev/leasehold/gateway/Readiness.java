@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 final class Readiness {
   private static final long MAX_OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  /** How long a new worker that reaches some shards waits for the others. */
+  /** How long a new gateway that reaches some shards waits for the others. */
   private static final long MAX_START_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private boolean hasReachedAnyShard;
@@ -30,6 +30,10 @@ final class Readiness {
   /** Returns whether a gateway that has reached a shard before has lost all of them. */
   synchronized boolean isCutOff(long nowNanos) {
     return hasReachedAnyShard && nowNanos - lastContactNanos >= MAX_OUTAGE_NANOS;
+  }
+
+  synchronized boolean hasRecentContact(long nowNanos) {
+    return hasReachedAnyShard && !isCutOff(nowNanos);
   }
 
   synchronized boolean isReady(boolean reachesEveryShard, long nowNanos) {

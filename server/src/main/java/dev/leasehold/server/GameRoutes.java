@@ -65,7 +65,7 @@ public final class GameRoutes {
                   Instant.ofEpochMilli(cluster.getTimeMillis()),
                   TOKEN_LIFETIME);
           return RouteResponse.json(
-              Map.of("player", player, "token", token, "urls", cluster.fetchWorkerUrls()));
+              Map.of("player", player, "token", token, "urls", cluster.fetchClientUrls()));
         });
     StringBuilder template = new StringBuilder();
     for (int depth = 0; depth < MAX_PATH_DEPTH; depth++) {

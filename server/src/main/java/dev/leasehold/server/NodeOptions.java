@@ -12,7 +12,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The options that store nodes and workers share. */
+/** The options that all nodes share. */
 public final class NodeOptions {
   @Option(
       names = "--name",
@@ -45,7 +45,8 @@ public final class NodeOptions {
   @Option(
       names = "--zone",
       paramLabel = "ZONE",
-      description = "Failure domain. The replicas of a shard go to different zones.")
+      description =
+          "Failure domain. The replicas and the workers of a shard are spread over the zones.")
   public @Nullable String zone;
 
   @Option(names = "--allow-plaintext", description = "Permit connections without TLS off loopback.")

@@ -19,6 +19,7 @@ import dev.leasehold.worker.executor.ReleaseSource;
 import dev.leasehold.worker.executor.TurnHistory;
 import dev.leasehold.worker.executor.WorkerMemory;
 import dev.leasehold.worker.executor.WorkerMetrics;
+import dev.leasehold.worker.lease.GatewayLinks;
 import dev.leasehold.worker.lease.LeaseRenewer;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -74,6 +75,7 @@ public final class WorkerNode implements AutoCloseable {
           Thread.ofPlatform().name("worker-background-", 0).daemon().factory());
   private final ClusterRouter leaseRouter;
   private final LeaseRenewer leaseRenewer;
+  private final GatewayLinks gatewayLinks;
   private final List<RunningExecutor> executors = new CopyOnWriteArrayList<>();
 
   private final WorkerMemory memory =
@@ -103,6 +105,7 @@ public final class WorkerNode implements AutoCloseable {
             config.name(),
             leaseRouter,
             new ClusterRouter(leaseLoop, network, config.storeAddresses()));
+    gatewayLinks = new GatewayLinks(leaseRenewer);
   }
 
   /**
@@ -168,14 +171,8 @@ public final class WorkerNode implements AutoCloseable {
             });
   }
 
-  /** Returns whether any executor has a confirmed lease with the shard. */
-  public boolean hasValidLease(int shardId) {
-    for (RunningExecutor running : executors) {
-      if (running.executor().hasValidLease(shardId)) {
-        return true;
-      }
-    }
-    return false;
+  public GatewayLinks getGatewayLinks() {
+    return gatewayLinks;
   }
 
   /** Returns whether every executor can run turns for every shard. */
@@ -225,9 +222,7 @@ public final class WorkerNode implements AutoCloseable {
         .toList();
   }
 
-  /**
-   * Hands all objects to other workers, and takes no more. The leases stay valid for the gateway.
-   */
+  /** Hands all objects to other workers, and takes no more. */
   public synchronized CompletableFuture<?> drain() {
     isDraining = true;
     return CompletableFuture.allOf(
@@ -349,6 +344,6 @@ public final class WorkerNode implements AutoCloseable {
 
   /** Returns the Unix time, corrected by the store's clocks. */
   public long getTimeMillis() {
-    return leaseRenewer.getClock().correctTime(System.currentTimeMillis(), System.nanoTime());
+    return leaseRenewer.getTimeMillis();
   }
 }

@@ -22,15 +22,21 @@ record ClusterLayout(
   private static final int FORMAT_VERSION = 1;
   private static final ObjectMapper JSON = new ObjectMapper();
 
-  /** Assigns consecutive ports, workers first. A {@code firstPort} of 0 selects a free range. */
+  /**
+   * Assigns consecutive ports: to gateways, workers and then store nodes. A {@code firstPort} of 0
+   * selects a free range.
+   */
   static ClusterLayout create(ClusterSize size, int firstPort) {
-    int portCount = size.workerCount() + 2 * size.storeCount();
+    int portCount = size.gatewayCount() + size.workerCount() + 2 * size.storeCount();
     if (firstPort < 0 || firstPort + portCount > 65_536) {
       throw new IllegalArgumentException(
           "port (%d) must be between 0 and %d".formatted(firstPort, 65_536 - portCount));
     }
     int port = firstPort == 0 ? Ports.reserveRange(portCount) : firstPort;
     List<LocalNode> nodes = new ArrayList<>();
+    for (int number = 1; number <= size.gatewayCount(); number++, port++) {
+      nodes.add(new LocalNode("gateway-" + number, NodeRole.GATEWAY, port, port));
+    }
     for (int number = 1; number <= size.workerCount(); number++, port++) {
       nodes.add(new LocalNode("worker-" + number, NodeRole.WORKER, port, port));
     }
@@ -68,7 +74,7 @@ record ClusterLayout(
   /** Returns this layout with one more node, which is last and uses the next free ports. */
   ClusterLayout addNode(NodeRole role) {
     int port = Ports.findFreeAfter(nodes.getLast().httpPort());
-    int httpPort = role == NodeRole.WORKER ? port : Ports.findFreeAfter(port);
+    int httpPort = role == NodeRole.STORE ? Ports.findFreeAfter(port) : port;
     int usedNameCount = listNodes(role).size() + (role == NodeRole.STORE ? removedStoreCount : 0);
     String name = role.getLabel() + "-" + (usedNameCount + 1);
     List<LocalNode> extended = new ArrayList<>(nodes);

@@ -1,11 +1,17 @@
 package dev.leasehold.admin.cluster;
 
 /** The number of processes and shards of a new local cluster. */
-public record ClusterSize(int workerCount, int storeCount, int shardCount) {
+public record ClusterSize(int workerCount, int storeCount, int shardCount, int gatewayCount) {
   public ClusterSize {
-    requireInRange("worker count", workerCount, 1000);
-    requireInRange("store count", storeCount, 64);
-    requireInRange("shard count", shardCount, 64);
+    requireInRange("worker count", workerCount, 1, 1000);
+    requireInRange("gateway count", gatewayCount, 0, 1000);
+    requireInRange("store count", storeCount, 1, 64);
+    requireInRange("shard count", shardCount, 1, 64);
+  }
+
+  /** Describes a cluster whose clients use the workers' embedded gateways. */
+  public ClusterSize(int workerCount, int storeCount, int shardCount) {
+    this(workerCount, storeCount, shardCount, 0);
   }
 
   /** Returns one shard for every three store nodes. */
@@ -13,10 +19,10 @@ public record ClusterSize(int workerCount, int storeCount, int shardCount) {
     return Math.max(1, storeCount / 3);
   }
 
-  private static void requireInRange(String name, int value, int maximum) {
-    if (value < 1 || value > maximum) {
+  private static void requireInRange(String name, int value, int minimum, int maximum) {
+    if (value < minimum || value > maximum) {
       throw new IllegalArgumentException(
-          "%s (%d) must be between 1 and %d".formatted(name, value, maximum));
+          "%s (%d) must be between %d and %d".formatted(name, value, minimum, maximum));
     }
   }
 }

@@ -26,14 +26,17 @@ public record JvmOptions(int coreCount, long memoryMebibytes) {
     return new JvmOptions(Runtime.getRuntime().availableProcessors(), memoryBytes >> 20);
   }
 
-  /** Returns the options in {@code LEASEHOLD_WORKER_JAVA_OPTIONS} or its store counterpart. */
+  /**
+   * Returns the options in {@code LEASEHOLD_WORKER_JAVA_OPTIONS} or its counterpart for {@code
+   * role}.
+   */
   static List<String> readOverrides(NodeRole role) {
     String value = System.getenv("LEASEHOLD_" + role + "_JAVA_OPTIONS");
     return value == null || value.isBlank() ? List.of() : List.of(value.strip().split("\\s+"));
   }
 
   /**
-   * Returns the defaults for a node of {@code role}, followed by {@code overrides}; the JVM uses an
+   * Returns the defaults for a worker or store node, followed by {@code overrides}; the JVM uses an
    * option's last value.
    */
   List<String> select(NodeRole role, int workerCount, int storeCount, List<String> overrides) {
@@ -59,7 +62,7 @@ public record JvmOptions(int coreCount, long memoryMebibytes) {
     }
     options.add("-XX:ActiveProcessorCount=" + processorCount);
     options.add("-Xmx" + heapMebibytes + "m");
-    if (overrides.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
+    if (overrides.stream().noneMatch(JvmOptions::selectsCollector)) {
       // A serial full collection of a larger heap could outlast a lease.
       options.add(heapMebibytes <= 384 ? "-XX:+UseSerialGC" : "-XX:+UseG1GC");
       if (dividesCores && overrides.stream().noneMatch(option -> option.startsWith("-Xm"))) {
@@ -80,7 +83,7 @@ public record JvmOptions(int coreCount, long memoryMebibytes) {
       // journal/measurements/0.1.0/cold-cluster-on-two-cores.md.
       options.add("-Dleasehold.maxEntriesInFlight=1");
     }
-    boolean isOversubscribed = workerCount + storeCount >= 2 * coreCount;
+    boolean isOversubscribed = isOversubscribed(workerCount + storeCount);
     if (isOversubscribed) {
       // Each JVM would repeat the same optimizing compilation, on cores that the load needs.
       options.add("-XX:TieredStopAtLevel=1");
@@ -99,6 +102,31 @@ public record JvmOptions(int coreCount, long memoryMebibytes) {
     }
     options.addAll(overrides);
     return options;
+  }
+
+  /** As {@link #select}. Gateways share a twentieth of the memory and a quarter of the cores. */
+  List<String> selectForGateway(int gatewayCount, int otherNodeCount, List<String> overrides) {
+    List<String> options = new ArrayList<>();
+    options.add(formatFileOption("node.options"));
+    options.add(formatFileOption("common.options"));
+    options.add("-XX:ActiveProcessorCount=" + Math.max(2, coreCount / 4 / gatewayCount));
+    options.add("-Xmx" + Math.clamp(memoryMebibytes / 20 / gatewayCount, 256, 4096) + "m");
+    if (overrides.stream().noneMatch(JvmOptions::selectsCollector)) {
+      options.add("-XX:+UseG1GC");
+    }
+    if (isOversubscribed(otherNodeCount)) {
+      options.add("-XX:TieredStopAtLevel=1");
+    }
+    options.addAll(overrides);
+    return options;
+  }
+
+  private boolean isOversubscribed(int nodeCount) {
+    return nodeCount >= 2 * coreCount;
+  }
+
+  private static boolean selectsCollector(String option) {
+    return option.matches("-XX:\\+Use\\w+GC");
   }
 
   public static String formatFileOption(String fileName) {

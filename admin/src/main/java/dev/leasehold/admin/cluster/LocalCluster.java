@@ -138,6 +138,20 @@ public final class LocalCluster implements AutoCloseable {
     return layout.listNodes(NodeRole.WORKER);
   }
 
+  public List<LocalNode> getGateways() {
+    return layout.listNodes(NodeRole.GATEWAY);
+  }
+
+  /** Returns the nodes that serve the API: the gateways, followed by the workers. */
+  public List<LocalNode> getApiNodes() {
+    return Stream.concat(getGateways().stream(), getWorkers().stream()).toList();
+  }
+
+  /** Returns the nodes that clients should use: the gateways if there are any, else the workers. */
+  public List<LocalNode> getClientNodes() {
+    return getGateways().isEmpty() ? getWorkers() : getGateways();
+  }
+
   public List<LocalNode> getStores() {
     return layout.listNodes(NodeRole.STORE);
   }
@@ -177,6 +191,10 @@ public final class LocalCluster implements AutoCloseable {
         : URI.create("https://" + plainUrl.getAuthority());
   }
 
+  public List<URI> getClientUrls() {
+    return getClientNodes().stream().map(this::getUrl).toList();
+  }
+
   public List<URI> getWorkerUrls() {
     return getWorkers().stream().map(this::getUrl).toList();
   }
@@ -202,7 +220,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public AdminClient createAdminClient() throws IOException {
-    return createAdminClient(getWorkers(), readAdminToken());
+    return createAdminClient(getApiNodes(), readAdminToken());
   }
 
   /**
@@ -275,7 +293,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Returns the lines that tell a user where to connect. */
   public String describeEndpoints() {
-    URI url = getWorkerUrls().getFirst();
+    URI url = getClientUrls().getFirst();
     return (findGameDirectory().isPresent() ? "Game:        " + url + "/\n" : "")
         + String.join(
             "\n",
@@ -299,12 +317,12 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /**
-   * Holds a {@link PortReservation} for each worker until {@link #close}, so that clients may keep
-   * all URLs while workers are killed. It covers workers that are added later, but none that is
-   * running already.
+   * Holds a {@link PortReservation} for each worker and gateway until {@link #close}, so that
+   * clients may keep all URLs while workers are killed. It covers workers that are added later, but
+   * none that is running already.
    */
   public void reserveWorkerPorts() throws IOException {
-    for (LocalNode worker : getWorkers()) {
+    for (LocalNode worker : getApiNodes()) {
       if (hasReservedPort(worker) || hasProcess(worker)) {
         continue;
       }
@@ -323,7 +341,7 @@ public final class LocalCluster implements AutoCloseable {
   /** Starts every node that has no process, and returns those nodes without waiting for them. */
   public List<LocalNode> startMissingNodes() throws IOException {
     List<LocalNode> missing = new ArrayList<>();
-    for (LocalNode node : Stream.concat(getStores().stream(), getWorkers().stream()).toList()) {
+    for (LocalNode node : Stream.concat(getStores().stream(), getApiNodes().stream()).toList()) {
       if (findProcess(node.name()).isEmpty()) {
         if (!hasReservedPort(node)) {
           requireFreePorts(node);

@@ -42,7 +42,7 @@ final class LocalStatus {
           .put("up", up)
           .put("url", cluster.getUrl(node).toString());
       boolean isStore = node.role() == NodeRole.STORE;
-      if (!up || isStore) {
+      if (!up || node.role() != NodeRole.WORKER) {
         row.put("activeObjectCount", 0);
       } else if (reported == null) {
         row.putNull("activeObjectCount");

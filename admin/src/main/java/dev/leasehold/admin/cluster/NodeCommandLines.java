@@ -34,7 +34,7 @@ public final class NodeCommandLines {
     addressMapper = mapper;
   }
 
-  /** Adds arguments to the {@code store} or {@code worker} command. */
+  /** Adds arguments to the command of a node. */
   public void setExtraArguments(Function<LocalNode, List<String>> arguments) {
     extraArguments = arguments;
   }
@@ -52,7 +52,7 @@ public final class NodeCommandLines {
     assumedMachine = machine;
   }
 
-  /** Returns the {@code store} or {@code worker} command of {@code node}, with its options. */
+  /** Returns the command of {@code node}, with its options. */
   public List<String> buildArguments(LocalNode node) {
     List<String> arguments = new ArrayList<>();
     arguments.add(node.role().getLabel());
@@ -67,7 +67,7 @@ public final class NodeCommandLines {
         arguments.add("--connect-via=" + store.formatAddress() + "=" + address);
       }
     }
-    if (node.role() == NodeRole.WORKER) {
+    if (node.role() != NodeRole.STORE) {
       arguments.add("--admin-token-file=" + cluster.getAdminTokenFile());
       cluster.findGameDirectory().ifPresent(directory -> arguments.add("--game-dir=" + directory));
     } else {
@@ -96,6 +96,10 @@ public final class NodeCommandLines {
       overrides.addAll(JvmOptions.readOverrides(node.role()));
     }
 
+    if (node.role() == NodeRole.GATEWAY) {
+      return machine.selectForGateway(
+          cluster.getGateways().size(), workers.size() + stores.size(), overrides);
+    }
     return machine.select(node.role(), workers.size(), stores.size(), overrides);
   }
 

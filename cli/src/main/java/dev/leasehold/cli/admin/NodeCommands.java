@@ -26,7 +26,8 @@ public final class NodeCommands {
   @Command(
       name = "drain",
       description = "Move a worker's objects, or a store node's leaderships, to other nodes.",
-      footer = "%nThe process keeps running and takes no new work until it is restarted.")
+      footer =
+          "%nThe process keeps running and takes no new work until it is restarted. A gateway fails /readyz, and keeps its clients.")
   static final class Drain extends AdminCommand {
     @Parameters(paramLabel = "NAME", description = "Name of a node.")
     private String name = "";

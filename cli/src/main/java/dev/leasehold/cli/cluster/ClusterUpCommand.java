@@ -51,6 +51,13 @@ final class ClusterUpCommand implements Callable<Integer> {
   private @Nullable Integer workerCount;
 
   @Option(
+      names = "--gateways",
+      paramLabel = "N",
+      description =
+          "Number of gateways. A higher number than before adds gateways. Default: 0, so clients use the workers.")
+  private @Nullable Integer gatewayCount;
+
+  @Option(
       names = "--stores",
       paramLabel = "N",
       description = "Number of store nodes. A higher number than before adds nodes. Default: 3.")
@@ -89,7 +96,8 @@ final class ClusterUpCommand implements Callable<Integer> {
             Restorer.selectShardCount(
                 dataDirectory,
                 shardCount,
-                ClusterSize.getDefaultShardCount(Objects.requireNonNullElse(storeCount, 3))));
+                ClusterSize.getDefaultShardCount(Objects.requireNonNullElse(storeCount, 3))),
+            Objects.requireNonNullElse(gatewayCount, 0));
     if (!LocalCluster.exists(dataDirectory)) {
       validateReplicaCount(size.storeCount());
     }
@@ -138,6 +146,10 @@ final class ClusterUpCommand implements Callable<Integer> {
       cluster.addNode(NodeRole.WORKER);
     }
     warnIfIgnored("--workers", workerCount, cluster.getWorkers().size());
+    while (gatewayCount != null && cluster.getGateways().size() < gatewayCount) {
+      cluster.addNode(NodeRole.GATEWAY);
+    }
+    warnIfIgnored("--gateways", gatewayCount, cluster.getGateways().size());
     return cluster;
   }
 

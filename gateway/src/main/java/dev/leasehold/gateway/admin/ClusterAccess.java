@@ -53,13 +53,17 @@ public class ClusterAccess {
     return control.getShardMap();
   }
 
-  /** Returns the URLs of all registered workers, including those that are down. */
-  public List<String> fetchWorkerUrls() {
-    return queryControl(new ControlRequest.ListNodes(), ControlResponse.Nodes.class)
-        .nodes()
-        .stream()
-        .map(ControlResponse.NodeStatus::node)
-        .filter(node -> node.role() == NodeRole.WORKER)
+  /**
+   * Returns the URLs of all registered gateways, or else workers, including those that are down.
+   */
+  public List<String> fetchClientUrls() {
+    List<NodeInfo> nodes =
+        queryControl(new ControlRequest.ListNodes(), ControlResponse.Nodes.class).nodes().stream()
+            .map(ControlResponse.NodeStatus::node)
+            .toList();
+    boolean hasGateway = nodes.stream().anyMatch(node -> node.role() == NodeRole.GATEWAY);
+    return nodes.stream()
+        .filter(node -> node.role() == (hasGateway ? NodeRole.GATEWAY : NodeRole.WORKER))
         .map(NodeInfo::url)
         .toList();
   }
@@ -80,7 +84,10 @@ public class ClusterAccess {
     return awaitResult(control.applyChange(change), ErrorCode.OUTCOME_UNKNOWN);
   }
 
-  /** Runs {@code command} on one node, or on all live workers if {@code nodeName} is null. */
+  /**
+   * Runs {@code command} on one node, or on all live workers and gateways if {@code nodeName} is
+   * null.
+   */
   ControlResponse.NodeResults runOnNodes(
       @Nullable String nodeName, NodeCommand command, Duration timeout) {
     return awaitResult(

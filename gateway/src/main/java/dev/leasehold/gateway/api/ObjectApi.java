@@ -258,7 +258,7 @@ public final class ObjectApi {
 
   private void requireRunning() {
     if (isStopping) {
-      throw ApiException.createGatewayUnavailable("this worker is shutting down");
+      throw ApiException.createGatewayUnavailable("this gateway is shutting down");
     }
   }
 

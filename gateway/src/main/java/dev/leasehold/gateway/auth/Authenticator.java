@@ -34,7 +34,7 @@ public final class Authenticator {
     this(clockMillis, () -> false);
   }
 
-  /** {@code isCutOff} tells whether this worker reaches no shard, and so may lack a new key. */
+  /** {@code isCutOff} tells whether this gateway reaches no shard, and so may lack a new key. */
   public Authenticator(LongSupplier clockMillis, BooleanSupplier isCutOff) {
     this.clockMillis = clockMillis;
     this.isCutOff = isCutOff;
@@ -115,7 +115,7 @@ public final class Authenticator {
     }
     if (!hasKeys()) {
       throw ApiException.createGatewayUnavailable(
-          "this worker has not received the token keys yet");
+          "this gateway has not received the token keys yet");
     }
     try {
       return cachePrincipal(token, Tokens.verify(token, keys, getTime()));
@@ -128,7 +128,7 @@ public final class Authenticator {
   private ApiException convertIfCutOff(ApiException error) {
     return error.getCode() == ErrorCode.UNAUTHENTICATED && isCutOff.getAsBoolean()
         ? ApiException.createGatewayUnavailable(
-            "this worker reaches no shard, so its token keys may be outdated; according to them, "
+            "this gateway reaches no shard, so its token keys may be outdated; according to them, "
                 + error.getMessage())
         : error;
   }

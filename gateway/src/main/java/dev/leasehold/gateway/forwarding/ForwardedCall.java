@@ -109,6 +109,10 @@ final class ForwardedCall {
     return original != null;
   }
 
+  boolean sharesAttempts() {
+    return sharesAttempts;
+  }
+
   boolean canAddResend() {
     return resends == null || resends.size() < MAX_RESENDS;
   }

@@ -13,10 +13,10 @@ import dev.leasehold.protocol.shard.LinkMessage;
 import dev.leasehold.protocol.shard.Message;
 import dev.leasehold.transport.EventLoop;
 import dev.leasehold.transport.Link;
+import dev.leasehold.transport.ShardLinks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +30,7 @@ public final class Forwarder implements Link.Listener {
   private static final CallKey UNUSED_KEY = new CallKey("", "settings-check");
 
   private final EventLoop loop;
-  private final IntPredicate leaseCheck;
+  private final ShardLinks links;
   private final List<ShardCalls> shardCalls = new ArrayList<>();
   private final List<ShardSubscriptions> shardSubscriptions = new ArrayList<>();
   private @Nullable ShardMap shardMap;
@@ -38,17 +38,16 @@ public final class Forwarder implements Link.Listener {
   private WorldView world = WorldView.INITIAL;
   private int subscriptionCount;
 
-  /** {@code leaseCheck} tells whether this worker currently has a confirmed lease on a shard. */
-  public Forwarder(EventLoop loop, IntPredicate leaseCheck) {
+  public Forwarder(EventLoop loop, ShardLinks links) {
     this.loop = loop;
-    this.leaseCheck = leaseCheck;
+    this.links = links;
   }
 
   /** Learns the shard map, and returns the listener for the shard links. */
   public Link.Listener joinCluster(LinkMessage.Welcome cluster) {
     shardMap = cluster.shardMap();
     for (int shardId = 0; shardId < shardMap.getShardIdLimit(); shardId++) {
-      ShardCalls calls = new ShardCalls(shardId, loop, () -> world, leaseCheck, budget);
+      ShardCalls calls = new ShardCalls(shardId, loop, () -> world, links, budget);
       shardCalls.add(calls);
       shardSubscriptions.add(new ShardSubscriptions(shardId, loop, calls::isCutOff));
     }
@@ -189,7 +188,7 @@ public final class Forwarder implements Link.Listener {
   }
 
   private static ObjectReply.Failure createNotConnectedFailure() {
-    return ApiException.createGatewayUnavailable("this worker has not reached the store yet")
+    return ApiException.createGatewayUnavailable("this gateway has not reached the store yet")
         .getFailure();
   }
 

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Attaches the player connections of one loop to their sessions, through an object of type {@link
  * RuntimeTypes#GATEWAY}. One renewal a second keeps all of them attached. If that object has
- * expired, because this worker was paused or cut off, a new one attaches them again.
+ * expired, because this gateway was paused or cut off, a new one attaches them again.
  */
 public final class SessionRegistry {
   private static final long RENEWAL_INTERVAL_NANOS = 1_000_000_000L;
@@ -90,7 +90,7 @@ public final class SessionRegistry {
         || (count >= MAX_CONNECTIONS_PER_SUBJECT && !tryEvictConnection(subject, sessionKey))) {
       throw new ApiException(
           ErrorCode.OVERLOADED,
-          subject + " has too many connections to this worker",
+          subject + " has too many connections to this gateway",
           "too_many_sessions",
           null);
     }

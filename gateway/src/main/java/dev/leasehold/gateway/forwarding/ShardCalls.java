@@ -11,20 +11,20 @@ import dev.leasehold.protocol.shard.GatewayMessage.CallResponse;
 import dev.leasehold.protocol.shard.GatewayMessage.Verdict;
 import dev.leasehold.transport.EventLoop;
 import dev.leasehold.transport.Link;
+import dev.leasehold.transport.ShardLinks;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The unanswered calls to one shard. A call waits here while the shard has no leader, while the
- * worker's lease is unconfirmed, or for newer settings. It is sent again on every new link, in
- * submission order, until it has a verdict or its timeout passes.
+ * link is unconfirmed, or for newer settings. It is sent again on every new link, in submission
+ * order, until it has a verdict or its timeout passes.
  *
  * <p>A client's resend of an unanswered method call waits for the answer to the original, and is
  * forwarded only if that ends without a reply. Queries ignore the call ID, so each is forwarded.
@@ -39,7 +39,7 @@ final class ShardCalls {
   /** How long after a call's timeout the shard's "not executed" verdict is still awaited. */
   private static final long VERDICT_WAIT_NANOS = 500_000_000L;
 
-  /** One periodic scan replaces a timer per call. It also polls the lease. */
+  /** One periodic scan replaces a timer per call. It also polls the link's confirmation. */
   private static final long SCAN_INTERVAL_NANOS = 50_000_000L;
 
   private static final int MAX_BATCH_BYTES = 256 << 10;
@@ -52,7 +52,7 @@ final class ShardCalls {
   private final int shardId;
   private final EventLoop loop;
   private final Supplier<WorldView> world;
-  private final IntPredicate leaseCheck;
+  private final ShardLinks links;
   private final Long2ObjectLinkedOpenHashMap<ForwardedCall> calls =
       new Long2ObjectLinkedOpenHashMap<>();
 
@@ -78,21 +78,17 @@ final class ShardCalls {
   private @Nullable Long outageStartNanos;
 
   ShardCalls(
-      int shardId,
-      EventLoop loop,
-      Supplier<WorldView> world,
-      IntPredicate leaseCheck,
-      CallBudget budget) {
+      int shardId, EventLoop loop, Supplier<WorldView> world, ShardLinks links, CallBudget budget) {
     this.budget = budget;
     this.shardId = shardId;
     this.loop = loop;
     this.world = world;
-    this.leaseCheck = leaseCheck;
+    this.links = links;
     nextTimeoutNanos = loop.getNanoTime();
   }
 
   boolean isReachable() {
-    return link != null && leaseCheck.test(shardId);
+    return link != null && links.isConfirmed(shardId);
   }
 
   /** Returns whether the shard has been unreachable for longer than an election takes. */
@@ -284,8 +280,13 @@ final class ShardCalls {
     }
   }
 
+  /** A resend that could never have been forwarded gets no result until the link is confirmed. */
   private void answerWithResends(ForwardedCall call, Consumer<ForwardedCall> sender) {
     List<ForwardedCall> resends = removeOriginal(call);
+    if (!resends.isEmpty() && !isReachable()) {
+      promoteResend(resends.stream().filter(resend -> !resend.sharesAttempts()).toList());
+      resends = resends.stream().filter(ForwardedCall::sharesAttempts).toList();
+    }
     resends.forEach(this::removeCall);
     sender.accept(call);
     resends.forEach(sender);
@@ -301,7 +302,11 @@ final class ShardCalls {
    * call.
    */
   private void replaceWithResend(ForwardedCall call) {
-    List<ForwardedCall> resends = removeOriginal(call);
+    promoteResend(removeOriginal(call));
+  }
+
+  /** Makes the first of {@code resends} an original, for which the others wait. */
+  private void promoteResend(List<ForwardedCall> resends) {
     if (!resends.isEmpty()) {
       ForwardedCall successor = resends.getFirst();
       resends
@@ -349,7 +354,7 @@ final class ShardCalls {
         ? call.createFailure(ErrorCode.UNAVAILABLE, "no reply within the timeout", null)
         : call.createFailure(
             ErrorCode.UNAVAILABLE,
-            "this worker cannot reach shard " + shardId,
+            "this gateway cannot reach shard " + shardId,
             ApiException.GATEWAY_UNAVAILABLE);
   }
 

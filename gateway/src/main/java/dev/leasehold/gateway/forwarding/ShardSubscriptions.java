@@ -157,7 +157,7 @@ final class ShardSubscriptions {
 
   private void failSubscriptions() {
     ObjectReply.Failure failure =
-        ApiException.createGatewayUnavailable("this worker cannot reach shard " + shardId)
+        ApiException.createGatewayUnavailable("this gateway cannot reach shard " + shardId)
             .getFailure();
     listSubscriptions().forEach(subscription -> subscription.fail(failure));
   }

@@ -273,6 +273,26 @@ class ForwarderTest {
             "unavailable gateway_unavailable");
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, unavailable gateway_unavailable", "true, success"})
+  void resendOnUnconfirmedLinkGetsNoReplyOfAnEarlierAttempt(boolean recovers, String expected) {
+    submitWrite("a");
+    hasLease = false;
+    loop.advanceMillis(1900);
+    submitWrite("a");
+    answerLastRequest(Verdict.REPLY);
+    assertThat(outcomes).containsExactly("success");
+
+    hasLease = recovers;
+    loop.advanceMillis(1200);
+    if (recovers) {
+      assertThat(requests).hasSize(2);
+      answerLastRequest(Verdict.REPLY);
+    }
+    assertThat(outcomes).containsExactly("success", expected);
+    assertThat(forwarder.getPendingCallCount()).isZero();
+  }
+
   @Test
   void resendKeepsItsOwnTimeout() {
     submitWrite("a");

@@ -52,8 +52,8 @@ public sealed interface ControlRequest {
   record ListNodes() implements ControlRequest {}
 
   /**
-   * Relays {@code command} to one node, or to all live workers if {@code nodeName} is null.
-   * Answered with {@link ControlResponse.NodeResults}.
+   * Relays {@code command} to one node, or to all live workers and gateways if {@code nodeName} is
+   * null. Answered with {@link ControlResponse.NodeResults}.
    */
   @Tag(7)
   record RunOnNodes(@Nullable String nodeName, NodeCommand command, long timeoutMillis)

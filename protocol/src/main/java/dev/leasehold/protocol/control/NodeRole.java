@@ -2,10 +2,12 @@ package dev.leasehold.protocol.control;
 
 import java.util.Locale;
 
-/** The two kinds of process in a cluster. */
+/** The kinds of process in a cluster. */
 public enum NodeRole {
   WORKER,
-  STORE;
+  STORE,
+  /** Serves the API as a worker does, and runs no objects. */
+  GATEWAY;
 
   /** Returns the spelling used in node names, commands and JSON. */
   public String getLabel() {

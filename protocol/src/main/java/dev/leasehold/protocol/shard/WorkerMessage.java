@@ -21,6 +21,12 @@ public sealed interface WorkerMessage extends Message {
 
   int RENEWALS_PER_LEASE = 4;
 
+  /**
+   * Stands for a gateway's link in a {@link Renew}. It names no registration, and a leader renews
+   * it whenever a quorum has recently confirmed that leader.
+   */
+  long LINK_LEASE_ID = 0;
+
   record Lease(String objectId, long epoch) {}
 
   record GrantedObject(ObjectHeader header, long logLength) {}

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class NodeMonitor {
   private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(3);
 
-  /** Workers have no data, and an autoscaled fleet does not reuse their names. */
+  /** Workers and gateways have no data, and an autoscaled fleet does not reuse their names. */
   private static final Duration WORKER_RETENTION = Duration.ofHours(1);
 
   /** Outlasts the failover of a dead worker's objects. */
@@ -115,14 +115,17 @@ final class NodeMonitor {
     return new ControlResponse.Nodes(List.copyOf(statuses.values()));
   }
 
-  /** Returns the session of {@code nodeName} if it is up; for null, those of all live workers. */
+  /**
+   * Returns the session of {@code nodeName} if it is up; for null, those of all live workers and
+   * gateways.
+   */
   Map<String, ClientSession> findLiveSessions(@Nullable String nodeName) {
     Map<String, ClientSession> sessions = new TreeMap<>();
     reports.forEach(
         (name, report) -> {
           boolean isSelected =
               nodeName == null
-                  ? report.heartbeat().node().role() == NodeRole.WORKER
+                  ? report.heartbeat().node().role() != NodeRole.STORE
                   : nodeName.equals(name);
           if (isSelected && isUp(report)) {
             sessions.put(name, report.session());

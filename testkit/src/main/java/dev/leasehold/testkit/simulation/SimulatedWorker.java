@@ -9,6 +9,7 @@ import dev.leasehold.worker.executor.ExecutorLimits;
 import dev.leasehold.worker.executor.ObjectExecutor;
 import dev.leasehold.worker.executor.WorkerMemory;
 import dev.leasehold.worker.executor.WorkerMetrics;
+import dev.leasehold.worker.lease.GatewayLinks;
 import dev.leasehold.worker.lease.LeaseRenewer;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -62,7 +63,7 @@ final class SimulatedWorker {
                     () -> HEAP_BYTES,
                     (recentBytes, addedBytes) -> heapProbe.isNearlyFull(recentBytes, addedBytes)),
                 limits));
-    forwarder = new Forwarder(process, executor::hasValidLease);
+    forwarder = new Forwarder(process, new GatewayLinks(renewer));
     renewer.start();
     executor.start();
     routerFactory.apply(process).start(forwarder::joinCluster);

@@ -20,7 +20,7 @@ class DocumentedDeploymentTest {
   private static final Path HOME = Path.of(System.getProperty("leasehold.home"));
 
   @ParameterizedTest
-  @ValueSource(strings = {"store", "worker"})
+  @ValueSource(strings = {"store", "worker", "gateway"})
   void setsEveryRequiredOptionAndNoUnknownOne(String role) throws IOException {
     String unit = Files.readString(HOME.resolve("deploy/systemd/leasehold-" + role + ".service"));
     String commandLine = unit.replaceAll("(?s).*ExecStart=\\S+ ([^\n]*).*", "$1");

@@ -2,6 +2,7 @@ package dev.leasehold.worker.lease;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.shard.LinkMessage;
 import dev.leasehold.protocol.shard.Message;
 import dev.leasehold.protocol.shard.WorkerMessage;
@@ -17,12 +18,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Renews the leases of all executors of a process, with one message per shard, and shows every
- * store node that the worker reaches it. It has a loop and connections of its own, so neither a
- * long turn nor a large batch delays a renewal. Its loop and the executors' loops must share one
+ * Renews the leases of a process's executors and gateway, with one message per shard, and shows
+ * every store node that the worker reaches it. It has a loop and connections of its own, so neither
+ * a long turn nor a large batch delays a renewal. Its loop and the executors' loops must share one
  * monotonic clock.
  *
  * <p>Renewals are a thin stream, in which TCP repeats a lost packet only after a timeout that
@@ -50,6 +52,7 @@ public final class LeaseRenewer implements AutoCloseable, HeapUsage.PauseListene
 
   private final Map<Integer, List<RegistrationLease>> leasesByShard = new TreeMap<>();
   private final ClusterClock clock = new ClusterClock();
+  private final List<Consumer<ShardMap>> connectionListeners = new ArrayList<>();
   private long durationNanos = WorkerMessage.MIN_LEASE_NANOS;
 
   /** A maximum of recent round trips, which decays by a sixteenth with each renewal. */
@@ -91,13 +94,34 @@ public final class LeaseRenewer implements AutoCloseable, HeapUsage.PauseListene
   }
 
   public void start() {
-    router.start(_ -> new LeaderListener());
+    router.start(
+        welcome -> {
+          connectionListeners.forEach(listener -> listener.accept(welcome.shardMap()));
+          return new LeaderListener();
+        });
     fallbackRouter.start(_ -> new FallbackListener());
     loop.execute(this::renewLeases);
   }
 
   public ClusterClock getClock() {
     return clock;
+  }
+
+  /** Returns the Unix time, corrected by the store's clocks. Callable from any thread. */
+  public long getTimeMillis() {
+    return clock.correctTime(loop.getTimeMillis(), loop.getNanoTime());
+  }
+
+  EventLoop getLoop() {
+    return loop;
+  }
+
+  /**
+   * Runs {@code listener} on the loop once a store node has answered. Call it before {@link
+   * #start}.
+   */
+  void runWhenConnected(Consumer<ShardMap> listener) {
+    connectionListeners.add(listener);
   }
 
   /** Begins to renew {@code lease}. Callable from any thread. */

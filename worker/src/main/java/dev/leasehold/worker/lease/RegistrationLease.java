@@ -1,6 +1,11 @@
 package dev.leasehold.worker.lease;
 
-/** The lease of one registration. The lease loop extends it, and any thread may read it. */
+import dev.leasehold.protocol.shard.WorkerMessage;
+
+/**
+ * The lease of one registration or gateway link. The lease loop extends it, and any thread may read
+ * it.
+ */
 public final class RegistrationLease {
   /** Twice the CPU time after which the longest turn, a migration, is ended by force. */
   private static final long MAX_STALL_NANOS = 45_000_000_000L;
@@ -52,7 +57,8 @@ public final class RegistrationLease {
   }
 
   boolean isExecutorStalled(long nowNanos) {
-    return nowNanos - progressNanos > MAX_STALL_NANOS;
+    return registrationId != WorkerMessage.LINK_LEASE_ID
+        && nowNanos - progressNanos > MAX_STALL_NANOS;
   }
 
   int getShardId() {

@@ -147,6 +147,10 @@ final class LeaseMonitor {
     List<Long> renewedIds = new ArrayList<>();
     List<WorkerMessage.ExecutorLoad> unknown = new ArrayList<>();
     for (WorkerMessage.ExecutorLoad executor : renewal.executors()) {
+      if (executor.registrationId() == WorkerMessage.LINK_LEASE_ID) {
+        renewedIds.add(executor.registrationId());
+        continue;
+      }
       LeaseTimer timer = timers.get(executor.registrationId());
       if (timer == null) {
         unknown.add(executor);
@@ -172,8 +176,9 @@ final class LeaseMonitor {
     Map<WorkerMessage.ExecutorLoad, LeaseTimer> registered = new LinkedHashMap<>();
     for (WorkerMessage.ExecutorLoad executor : renewal.executors()) {
       Registration registration = state.registrations.get(executor.registrationId());
-      if (registration != null) {
-        LeaseTimer timer = getTimer(registration);
+      if (registration != null || executor.registrationId() == WorkerMessage.LINK_LEASE_ID) {
+        // A link lease never expires anything, so its timer only tracks this renewal.
+        LeaseTimer timer = registration == null ? new LeaseTimer(0, 0) : getTimer(registration);
         timer.link = link;
         registered.put(executor, timer);
       } else if (executor.registrationId() <= state.getLastRegistrationId()) {
