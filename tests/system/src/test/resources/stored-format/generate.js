@@ -14,6 +14,7 @@ const releases = [
   { name: "0.1.0", shardCount: 6, checkpointPhase: "checkpoint", logPhase: "tail" },
   { name: "0.2.0", shardCount: 3, checkpointPhase: "snapshot", logPhase: "log" },
   { name: "0.3.0", shardCount: 2, checkpointPhase: "base", logPhase: "delta" },
+  { name: "0.4.0", shardCount: 4, checkpointPhase: "saved", logPhase: "pending" },
 ];
 const formatVersion = releases.findIndex(({ name }) => name === process.argv[2]) + 1;
 assert(formatVersion > 0, "usage: node generate.js RELEASE");
@@ -66,6 +67,11 @@ async function reserveIds(ids, isReserved) {
 }
 
 /** @param {string} phase */
+function publishEntries(phase) {
+  return callObject(`customer/${phase}`, "publish", { topic: phase });
+}
+
+/** @param {string} phase */
 async function writeSettledState(phase) {
   const prefix = `account/${phase}`;
   await callObject(`${prefix}-holder`, "provision", { items: [`${prefix}-sword`, `${prefix}-shield`] });
@@ -75,7 +81,7 @@ async function writeSettledState(phase) {
   await callObject(`${prefix}-letters`, "setTimer", { method: "incrementIfPositive", delayMs: 0 });
   await callObject(`${prefix}-timer`, "repeatTimer");
   await callObject(`clock/${phase}`, "start");
-  if (formatVersion >= 2) await callObject(`customer/${phase}`, "publish", { topic: phase });
+  if (formatVersion >= 2 && !(formatVersion >= 4 && phase === logPhase)) await publishEntries(phase);
 }
 
 /** @param {string} phase */
@@ -123,13 +129,19 @@ try {
   startCluster();
   await writeSettledState(logPhase);
   await writeOpenWork(logPhase);
+  if (formatVersion >= 4) {
+    // A shard with this much log writes a snapshot from 12 s after its start.
+    runCommand("cluster", "down");
+    startCluster();
+    await publishEntries(logPhase);
+  }
   runCommand("backup", join(output, "backup"));
   console.log(snapshots, runCommand("handlers", "list"), await (await sendRequest("/v1/admin/idle")).text());
   runCommand("cluster", "down");
   assert.deepEqual(listSnapshots(), snapshots, "the second phase must be only in the Raft logs");
 
   // A node rebuilds these from its snapshots.
-  for (const group of readdirSync(groups).filter((name) => name !== "identity")) {
+  for (const group of readdirSync(groups).filter((name) => /^(control|shard-)/.test(name))) {
     rmSync(join(groups, group, "working"), { recursive: true });
   }
   writeFileSync(join(output, "gates.jsonl"), gates.map((id) => `{"id":"${id}","state":{"received":[]}}\n`).join(""));

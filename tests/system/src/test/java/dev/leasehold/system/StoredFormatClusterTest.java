@@ -56,7 +56,8 @@ final class StoredFormatClusterTest {
   enum Release {
     V0_1_0("0.1.0", 6, "checkpoint", "tail"),
     V0_2_0("0.2.0", 3, "snapshot", "log"),
-    V0_3_0("0.3.0", 2, "base", "delta");
+    V0_3_0("0.3.0", 2, "base", "delta"),
+V0_4_0("0.4.0", 4, "saved", "pending");
 
     final String version;
     final int shardCount;
@@ -177,13 +178,14 @@ final class StoredFormatClusterTest {
     verifyQuarantineOfImportedAmbiguousState();
   }
 
-  /** The export of 0.2.0 also has the feed {@code ledger}, so one cluster cannot import both. */
-  @Test
-  void importsExportOfFormatVersion3() throws Exception {
+  /** Every export since 0.2.0 has the feed {@code ledger}, so one cluster cannot import two. */
+@ParameterizedTest
+@EnumSource(names = {"V0_3_0", "V0_4_0"})
+void importsExport(Release release) throws Exception {
     try (LocalCluster cluster =
         LocalCluster.start(directory.resolve("imported"), new ClusterSize(1, 1, 1), WORLD)) {
-      importExports(cluster, Release.V0_3_0);
-      verifyFeedEntries(cluster.createAdminClient(), Release.V0_3_0.checkpointPhase);
+      importExports(cluster, release);
+      verifyFeedEntries(cluster.createAdminClient(), release.checkpointPhase);
     }
   }
 
@@ -302,7 +304,10 @@ final class StoredFormatClusterTest {
     if (release.getIncludedReleases().contains(Release.V0_3_0)) {
       discardWithheldCleanups(cluster, release.getPhases());
     }
-    verifySettledState(cluster, release.getPhases());
+    if (release.getIncludedReleases().contains(Release.V0_4_0)) {
+ discardFormat4Letters(cluster, release.getPhases());
+}
+verifySettledState(cluster, release.getPhases());
     if (release.getIncludedReleases().contains(Release.V0_2_0)) {
       for (String phase : release.getPhases()) {
         verifyFeedEntries(client, phase);
@@ -333,7 +338,17 @@ final class StoredFormatClusterTest {
     }
   }
 
-  private static void verifyFeedEntries(AdminClient client, String topic) throws Exception {
+  /** Version 0.4.0 wrote these letters while the handlers were still suspended. */
+private static void discardFormat4Letters(LocalCluster cluster, List<String> phases) {
+ List<String> ids = runCommand(cluster, "dead-letters", "list").requireJson().findValuesAsText("id").stream().filter(id -> !id.startsWith("account/")).toList();
+ List<String> expectedObjectIds = Stream.of("buyer/%s-assignment", "merchant/%s-undoAfterReply", "merchant/%s-withholdCall", "merchant/%s-withholdMessage", "merchant/%s-withholdPush").flatMap(template -> phases.stream().map(template::formatted)).toList();
+ assertThat(ids).map(id -> id.substring(0, id.indexOf('@'))).containsExactlyInAnyOrderElementsOf(expectedObjectIds);
+ for (String id : ids) {
+  runCommand(cluster, "dead-letters", "discard", id).requireSuccess();
+ }
+}
+
+private static void verifyFeedEntries(AdminClient client, String topic) throws Exception {
     assertThat(consumeFeed(client, topic, data -> data.path("number").asInt() == 4))
         .map(data -> data.path("number").asInt())
         .containsExactly(1, 2, 3, 4);
@@ -372,11 +387,9 @@ final class StoredFormatClusterTest {
       } else {
         assertThatThrownBy(retry::call).hasMessageContaining(call.path("reason").asText());
       }
-      if (call.has("state")) {
-        assertThat(client.inspect(objectId).path("state"))
-            .as(objectId)
-            .isEqualTo(call.path("state"));
-      }
+      for (String field : List.of("state", "balances")) {
+if (call.has(field)) { assertThat(client.inspect(objectId).path(field)).as(objectId).isEqualTo(call.path(field)); }
+}
     }
   }
 
