@@ -31,8 +31,6 @@ public record BackupManifest(
   /** A backup holds raw storage entries, so it has the version of the stored formats. */
   static final int FORMAT_VERSION = FormatVersions.LATEST_VERSION;
 
-  private static final int FIRST_VERSION_WITH_SHARD_MAP = 5;
-
   static final String FILE_NAME = "manifest.json";
 
   private static final ObjectMapper JSON =
@@ -82,7 +80,8 @@ public record BackupManifest(
             "%s has formatVersion %d, but this program reads only versions 1 to %d"
                 .formatted(file, version, FORMAT_VERSION));
       }
-      if (version < FIRST_VERSION_WITH_SHARD_MAP) {
+      // Formats 1 to 4 have only the count. A staged copy of such a backup has the map.
+      if (document.has("shardCount")) {
         int shardCount = document.path("shardCount").asInt();
         if (shardCount < 1 || shardCount > Frame.MAX_SHARD_COUNT) {
           throw new IOException("%s is damaged: it has shardCount %d".formatted(file, shardCount));
