@@ -57,7 +57,7 @@ final class StoredFormatClusterTest {
     V0_1_0("0.1.0", 6, "checkpoint", "tail"),
     V0_2_0("0.2.0", 3, "snapshot", "log"),
     V0_3_0("0.3.0", 2, "base", "delta"),
-V0_4_0("0.4.0", 4, "saved", "pending");
+    V0_4_0("0.4.0", 4, "saved", "pending");
 
     final String version;
     final int shardCount;
@@ -179,9 +179,9 @@ V0_4_0("0.4.0", 4, "saved", "pending");
   }
 
   /** Every export since 0.2.0 has the feed {@code ledger}, so one cluster cannot import two. */
-@ParameterizedTest
-@EnumSource(names = {"V0_3_0", "V0_4_0"})
-void importsExport(Release release) throws Exception {
+  @ParameterizedTest
+  @EnumSource(names = {"V0_3_0", "V0_4_0"})
+  void importsExport(Release release) throws Exception {
     try (LocalCluster cluster =
         LocalCluster.start(directory.resolve("imported"), new ClusterSize(1, 1, 1), WORLD)) {
       importExports(cluster, release);
@@ -305,9 +305,9 @@ void importsExport(Release release) throws Exception {
       discardWithheldCleanups(cluster, release.getPhases());
     }
     if (release.getIncludedReleases().contains(Release.V0_4_0)) {
- discardFormat4Letters(cluster, release.getPhases());
-}
-verifySettledState(cluster, release.getPhases());
+      discardFormat4Letters(cluster, release.getPhases());
+    }
+    verifySettledState(cluster, release.getPhases());
     if (release.getIncludedReleases().contains(Release.V0_2_0)) {
       for (String phase : release.getPhases()) {
         verifyFeedEntries(client, phase);
@@ -317,7 +317,8 @@ verifySettledState(cluster, release.getPhases());
               consumeFeed(client, "ledger", data -> data.path("currency").asText().equals("gems")))
           .filteredOn(data -> data.path("kind").asText().equals("mint"))
           .map(data -> data.path("amount").asInt())
-          .containsExactly(100, 100, 7);
+          .containsExactlyElementsOf(
+              release == Release.V0_4_0 ? List.of(100, 50, 100, 50, 7) : List.of(100, 100, 7));
     }
   }
 
@@ -339,16 +340,30 @@ verifySettledState(cluster, release.getPhases());
   }
 
   /** Version 0.4.0 wrote these letters while the handlers were still suspended. */
-private static void discardFormat4Letters(LocalCluster cluster, List<String> phases) {
- List<String> ids = runCommand(cluster, "dead-letters", "list").requireJson().findValuesAsText("id").stream().filter(id -> !id.startsWith("account/")).toList();
- List<String> expectedObjectIds = Stream.of("buyer/%s-assignment", "merchant/%s-undoAfterReply", "merchant/%s-withholdCall", "merchant/%s-withholdMessage", "merchant/%s-withholdPush").flatMap(template -> phases.stream().map(template::formatted)).toList();
- assertThat(ids).map(id -> id.substring(0, id.indexOf('@'))).containsExactlyInAnyOrderElementsOf(expectedObjectIds);
- for (String id : ids) {
-  runCommand(cluster, "dead-letters", "discard", id).requireSuccess();
- }
-}
+  private static void discardFormat4Letters(LocalCluster cluster, List<String> phases)
+      throws IOException {
+    List<String> ids =
+        runCommand(cluster, "dead-letters", "list").requireJson().findValuesAsText("id").stream()
+            .filter(id -> !id.startsWith("account/"))
+            .toList();
+    List<String> expectedObjectIds =
+        Stream.of(
+                "buyer/%s-assignment",
+                "merchant/%s-undoAfterReply",
+                "merchant/%s-withholdCall",
+                "merchant/%s-withholdMessage",
+                "merchant/%s-withholdPush")
+            .flatMap(template -> phases.stream().map(template::formatted))
+            .toList();
+    assertThat(ids)
+        .map(id -> id.substring(0, id.indexOf('@')))
+        .containsExactlyInAnyOrderElementsOf(expectedObjectIds);
+    for (String id : ids) {
+      runCommand(cluster, "dead-letters", "discard", id).requireSuccess();
+    }
+  }
 
-private static void verifyFeedEntries(AdminClient client, String topic) throws Exception {
+  private static void verifyFeedEntries(AdminClient client, String topic) throws Exception {
     assertThat(consumeFeed(client, topic, data -> data.path("number").asInt() == 4))
         .map(data -> data.path("number").asInt())
         .containsExactly(1, 2, 3, 4);
@@ -388,8 +403,10 @@ private static void verifyFeedEntries(AdminClient client, String topic) throws E
         assertThatThrownBy(retry::call).hasMessageContaining(call.path("reason").asText());
       }
       for (String field : List.of("state", "balances")) {
-if (call.has(field)) { assertThat(client.inspect(objectId).path(field)).as(objectId).isEqualTo(call.path(field)); }
-}
+        if (call.has(field)) {
+          assertThat(client.inspect(objectId).path(field)).as(objectId).isEqualTo(call.path(field));
+        }
+      }
     }
   }
 
@@ -432,6 +449,11 @@ if (call.has(field)) { assertThat(client.inspect(objectId).path(field)).as(objec
     }
     for (String id :
         runCommand(cluster, "dead-letters", "list").requireJson().findValuesAsText("id")) {
+      if (Release.V0_4_0.getPhases().containsAll(phases)) {
+        // Format 4 records that these handlers have saved no turn.
+        runCommand(cluster, "dead-letters", "retry", id).requireSuccess();
+        continue;
+      }
       assertThat(runCommand(cluster, "dead-letters", "retry", id).requireFailure())
           .contains("turns_saved", "earlier version");
       runCommand(cluster, "dead-letters", "retry", id, "--force").requireSuccess();
