@@ -20,6 +20,10 @@ import java.util.stream.IntStream;
 /** Times a call through five objects, one call at a time, while nothing else runs. */
 final class IdleChain {
   private static final int LENGTH = 5;
+
+  /** Each link's call, and its response. */
+  static final int HOP_COUNT = 2 * (LENGTH - 1);
+
   private static final int WARM_UP_COUNT = 200;
   private static final int SAMPLE_COUNT = 40;
 

@@ -1,5 +1,11 @@
 package dev.leasehold.benchmark;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.leasehold.benchmark.breakdown.FailoverSteps;
+import dev.leasehold.benchmark.breakdown.HardwareLimit;
+import dev.leasehold.benchmark.breakdown.NodeInterval;
+import dev.leasehold.benchmark.breakdown.TimeBreakdown;
 import dev.leasehold.benchmark.load.CommandStatistics;
 import dev.leasehold.benchmark.load.LatencySummary;
 import dev.leasehold.benchmark.load.LatencyTimeline;
@@ -8,6 +14,7 @@ import dev.leasehold.benchmark.load.RecoveryMeter;
 import dev.leasehold.benchmark.measure.ClusterSampler;
 import dev.leasehold.benchmark.measure.ClusterUsage;
 import dev.leasehold.benchmark.measure.Sample;
+import dev.leasehold.benchmark.measure.Scrape;
 import dev.leasehold.benchmark.measure.ThreadSample;
 import dev.leasehold.benchmark.measure.TimelineRecorder;
 import dev.leasehold.transport.machine.Polling;
@@ -18,9 +25,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the phases of a world benchmark in sequence, and keeps each one's measurements. */
 final class PhaseRunner {
@@ -32,6 +41,9 @@ final class PhaseRunner {
     final LatencyTimeline intervals;
     final Sample start;
     Sample end;
+
+    /** Null unless nodes failed in the phase. */
+    @Nullable FailoverSteps failoverSteps;
 
     Measurement(
         String name,
@@ -66,6 +78,7 @@ final class PhaseRunner {
   private final Consumer<String> progress;
   private final List<Measurement> measurements = new ArrayList<>();
   private Map<String, List<ThreadSample.ThreadUsage>> steadyStateThreadUsage = Map.of();
+  private List<NodeInterval> steadyStateNodes = List.of();
   private double normalMillis;
 
   PhaseRunner(
@@ -85,8 +98,10 @@ final class PhaseRunner {
   void runSteadyStatePhase(double commandsPerSecond, Duration duration, List<String> leaders)
       throws IOException, InterruptedException {
     ThreadSample start = sampler.takeThreadSample();
+    List<Scrape> startScrapes = sampler.listLatestScrapes();
     runPhase(WorldReport.STEADY_STATE_PHASE, commandsPerSecond, 1, duration, PhasePlan.NONE);
     steadyStateThreadUsage = sampler.takeThreadSample().computeUsageSince(start, leaders);
+    steadyStateNodes = NodeInterval.computeBetween(startScrapes, sampler.listLatestScrapes());
     normalMillis = NormalLatency.computeNormalMillis(measurements.getLast().summarizeIntervals());
   }
 
@@ -111,8 +126,17 @@ final class PhaseRunner {
         new Measurement(
             name, timeline.getElapsedSeconds(), statistics, intervals, sampler.takeSample());
     measurements.add(measurement);
+    List<Scrape> startScrapes = sampler.listLatestScrapes();
     try {
       plan.action().run(statistics);
+      RecoveryMeter meter = statistics.getRecoveryMeter();
+      if (meter.getProbes() != null) {
+        sampler.takeSample();
+        measurement.failoverSteps =
+            FailoverSteps.compute(
+                NodeInterval.computeBetween(startScrapes, sampler.listLatestScrapes()),
+                meter.computeSignalSeconds());
+      }
       while (endNanos - System.nanoTime() > 2 * PROGRESS_INTERVAL_NANOS) {
         Thread.sleep(Duration.ofNanos(PROGRESS_INTERVAL_NANOS));
         advanceMeasurement(measurement);
@@ -130,6 +154,66 @@ final class PhaseRunner {
 
   Map<String, List<ThreadSample.ThreadUsage>> getSteadyStateThreadUsage() {
     return steadyStateThreadUsage;
+  }
+
+  /**
+   * Call this after the last reply.
+   *
+   * @param hopCountsByMethod the commands to compare with {@code limit}
+   */
+  TimeBreakdown createBreakdown(
+      @Nullable HardwareLimit limit,
+      Map<String, Integer> hopCountsByMethod,
+      @Nullable LatencySummary idleChain,
+      int shardCount) {
+    CommandStatistics steadyState =
+        measurements.stream()
+            .filter(measurement -> measurement.name.equals(WorldReport.STEADY_STATE_PHASE))
+            .map(measurement -> measurement.statistics)
+            .findFirst()
+            .orElseGet(CommandStatistics::new);
+    List<TimeBreakdown.CommandLimit> commands = new ArrayList<>();
+    if (limit != null && idleChain != null) {
+      new TreeMap<>(hopCountsByMethod)
+          .forEach(
+              (method, hopCount) ->
+                  commands.add(
+                      new TimeBreakdown.CommandLimit(
+                          "`" + method + "`",
+                          hopCount,
+                          limit.computeCommandMillis(hopCount, shardCount),
+                          steadyState.summarize(method::equals))));
+      commands.add(
+          new TimeBreakdown.CommandLimit(
+              "Idle chain of 5",
+              IdleChain.HOP_COUNT,
+              limit.computeCommandMillis(IdleChain.HOP_COUNT, shardCount),
+              idleChain));
+    }
+    return TimeBreakdown.create(
+        limit,
+        commands,
+        steadyState.summarizeGeneratorDelay(),
+        steadyStateNodes,
+        listFailovers(limit));
+  }
+
+  private List<TimeBreakdown.Failover> listFailovers(@Nullable HardwareLimit limit) {
+    List<TimeBreakdown.Failover> failovers = new ArrayList<>();
+    for (Measurement measurement : measurements) {
+      RecoveryMeter meter = measurement.statistics.getRecoveryMeter();
+      if (measurement.failoverSteps != null) {
+        failovers.add(
+            TimeBreakdown.Failover.create(
+                measurement.name,
+                requireNonNull(meter.summarize()),
+                requireNonNull(meter.getProbes()),
+                limit,
+                measurement.statistics.hasFailedObjects(),
+                measurement.failoverSteps));
+      }
+    }
+    return failovers;
   }
 
   double getNormalMillis() {

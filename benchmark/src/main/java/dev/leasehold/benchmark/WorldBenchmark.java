@@ -1,12 +1,15 @@
 package dev.leasehold.benchmark;
 
 import dev.leasehold.benchmark.access.TargetCluster;
+import dev.leasehold.benchmark.breakdown.HardwareLimit;
+import dev.leasehold.benchmark.breakdown.NodeInterval;
 import dev.leasehold.benchmark.load.LatencySummary;
 import dev.leasehold.benchmark.load.LoadGenerator;
 import dev.leasehold.benchmark.load.Parallel;
 import dev.leasehold.benchmark.load.SocketProvider;
 import dev.leasehold.benchmark.load.Violations;
 import dev.leasehold.benchmark.measure.ClusterSampler;
+import dev.leasehold.benchmark.measure.Scrape;
 import dev.leasehold.benchmark.measure.TickStatus;
 import dev.leasehold.benchmark.measure.TimelineRecorder;
 import dev.leasehold.benchmark.workload.ObjectReader;
@@ -88,11 +91,13 @@ public final class WorldBenchmark {
       var runner = new PhaseRunner(generator, sampler, timeline, workload.getHotObject(), progress);
       boolean isOnSchedule = false;
       LatencySummary idleChain = null;
+      HardwareLimit limit = null;
       String failure = null;
       try (timeline) {
         var tickWindow = new TickWindow(cluster.getApi());
         injector.waitForTickingObjects();
         tickWindow.markAllTicking();
+        sampler.expectTicks((double) tickingObjects.size() / TickWindow.TICK_INTERVAL.toSeconds());
         new PhaseSchedule(options, cluster, run, installer, injector, runner).runPhases();
         timeline.stopSampling();
         generator.drainCommands();
@@ -109,7 +114,14 @@ public final class WorldBenchmark {
                   + TickStatus.waitForCatchUp(tickingObjects.size(), maxBacklog, observeInterval));
         }
         verifyWorld(before, run, tickWindow);
+        sampler.takeSample();
+        List<Scrape> idleScrapes = sampler.listLatestScrapes();
         idleChain = IdleChain.measureLatency(cluster, violations);
+        sampler.takeSample();
+        limit =
+            HardwareLimit.measure(
+                cluster.getRunningNodes().stream().map(TargetCluster.Node::url).toList(),
+                NodeInterval.computeBetween(idleScrapes, sampler.listLatestScrapes()));
       } catch (IOException | RuntimeException e) {
         failure = e.toString();
         progress.accept("The run failed: " + failure);
@@ -131,6 +143,7 @@ public final class WorldBenchmark {
           runner.getNormalMillis(),
           runner.getSteadyStateThreadUsage(),
           idleChain,
+          runner.createBreakdown(limit, workload.getHopCounts(), idleChain, shardCount),
           isOnSchedule && phases.stream().allMatch(WorldBenchmark::isLoadHeld),
           failure,
           violations.getCount(),

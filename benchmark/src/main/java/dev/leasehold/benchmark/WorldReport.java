@@ -1,5 +1,6 @@
 package dev.leasehold.benchmark;
 
+import dev.leasehold.benchmark.breakdown.TimeBreakdown;
 import dev.leasehold.benchmark.load.LatencySummary;
 import dev.leasehold.benchmark.load.LoadGenerator;
 import dev.leasehold.benchmark.load.RecoveryMeter;
@@ -37,6 +38,7 @@ public record WorldReport(
     double normalMillis,
     Map<String, List<ThreadSample.ThreadUsage>> threadUsage,
     @Nullable LatencySummary idleChain,
+    TimeBreakdown breakdown,
     boolean loadHeld,
     @Nullable String failure,
     long violationCount,

@@ -1,6 +1,7 @@
 package dev.leasehold.benchmark;
 
 import dev.leasehold.benchmark.WorldReport.Phase;
+import dev.leasehold.benchmark.breakdown.BreakdownMarkdown;
 import dev.leasehold.benchmark.load.LatencySummary;
 import dev.leasehold.benchmark.load.LoadGenerator;
 import dev.leasehold.benchmark.load.Violations;
@@ -53,6 +54,7 @@ public final class WorldSummary {
                     .forEach(
                         (method, latency) ->
                             appendText("%-10s %s%n", method, formatRate(latency, steadyState))));
+    appendText("%n%s", BreakdownMarkdown.formatBreakdown(report.breakdown()));
     appendText(
         "%n%s, scale %s, seed %d, %d cores, %d workers, %d shards; %d objects (import %.0f s), %d ticking, %d connections. Times are p50/p99/p99.9/max ms; a p99 is normal up to %.0f.%n",
         report.description(),
@@ -83,7 +85,6 @@ public final class WorldSummary {
     }
     report.threadUsage().forEach(this::appendThreads);
     appendFigures("Frames per turn", "%s %.3f", usage.framesPerTurn());
-    appendFigures("Hop, mean us", "%s %.0f", usage.hopMicrosByStage());
   }
 
   /** Gives the busiest single thread in brackets, if several share a name. */

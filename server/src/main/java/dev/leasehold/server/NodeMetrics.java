@@ -2,6 +2,8 @@ package dev.leasehold.server;
 
 import dev.leasehold.protocol.control.LatencyBuckets;
 import dev.leasehold.protocol.control.NodeStatistics;
+import dev.leasehold.transport.HopStages;
+import dev.leasehold.transport.machine.MachineMetrics;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Meter;
@@ -13,12 +15,14 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A process's Prometheus registry, and the summary of it that goes into each heartbeat. */
 final class NodeMetrics {
@@ -43,6 +47,9 @@ final class NodeMetrics {
           "tickLateness",
           "leasehold.tick.lateness");
 
+  /** The stages of a hop need finer buckets below those that all histograms have. */
+  private static final List<Double> SHORT_BOUNDS_MILLIS = List.of(0.01, 0.025, 0.05, 0.1, 0.2, 0.3);
+
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
 
@@ -53,6 +60,7 @@ final class NodeMetrics {
 
   NodeMetrics() {
     registry.config().meterFilter(new SharedBuckets());
+    registry.getPrometheusRegistry().register(new MachineMetrics(Path.of("/")));
     Runtime runtime = Runtime.getRuntime();
     Gauge.builder("jvm.heap.used", NodeMetrics::getHeapBytes).baseUnit("bytes").register(registry);
     Gauge.builder("jvm.heap.max", runtime::maxMemory).baseUnit("bytes").register(registry);
@@ -128,11 +136,16 @@ final class NodeMetrics {
   private static final class SharedBuckets implements MeterFilter {
     @Override
     public DistributionStatisticConfig configure(Meter.Id id, DistributionStatisticConfig config) {
-      if (!TIMERS.containsValue(id.getName())) {
+      boolean isHop = id.getName().equals(HopStages.METRIC_NAME);
+      if (!isHop && !TIMERS.containsValue(id.getName())) {
         return config;
       }
       double[] boundsNanos =
-          LatencyBuckets.UPPER_BOUNDS_MILLIS.stream().mapToDouble(millis -> millis * 1e6).toArray();
+          Stream.concat(
+                  isHop ? SHORT_BOUNDS_MILLIS.stream() : Stream.empty(),
+                  LatencyBuckets.UPPER_BOUNDS_MILLIS.stream())
+              .mapToDouble(millis -> millis * 1e6)
+              .toArray();
       return DistributionStatisticConfig.builder()
           .percentilesHistogram(false)
           .serviceLevelObjectives(boundsNanos)

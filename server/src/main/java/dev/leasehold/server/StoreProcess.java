@@ -19,6 +19,7 @@ import dev.leasehold.transport.control.ControlClient;
 import dev.leasehold.transport.control.NodeAgent;
 import dev.leasehold.transport.netty.NettyEventLoop;
 import dev.leasehold.transport.netty.NettyNetwork;
+import io.micrometer.core.instrument.Metrics;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -49,6 +50,7 @@ public final class StoreProcess implements NodeAgent, AutoCloseable {
     NettyNetwork network = node.createNetwork();
     InetSocketAddress httpAddress = network.resolveAddress(node.host + ":" + httpPort);
     PrivateFiles.createDirectories(config.dataDirectory());
+    Metrics.addRegistry(metrics.getRegistry()); // For the timer of the logs' syncs.
     store = StoreNode.start(config, network, metrics.getRegistry(), StoreProcess::haltProcess);
 
     Routes routes = new Routes();
@@ -115,6 +117,7 @@ public final class StoreProcess implements NodeAgent, AutoCloseable {
     control.close();
     probes.close();
     store.close();
+    Metrics.removeRegistry(metrics.getRegistry());
   }
 
   private void saveFormatVersion(ClusterConfiguration configuration) {

@@ -25,7 +25,6 @@ import dev.leasehold.transport.clocked.FrameClock;
 import dev.leasehold.transport.netty.NettyEventLoop;
 import dev.leasehold.transport.netty.NettyNetwork;
 import io.micrometer.core.instrument.FunctionCounter;
-import io.micrometer.core.instrument.FunctionTimer;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -208,24 +207,7 @@ public final class StoreNode implements AutoCloseable {
             "leasehold.shard.frames.received", frameClock, FrameClock::getReceivedCount)
         .description("Frames from workers")
         .register(registry);
-    FunctionTimer.builder(
-            "leasehold.hop",
-            frameClock,
-            FrameClock::getSentCount,
-            FrameClock::getTotalPeriodNanos,
-            TimeUnit.NANOSECONDS)
-        .description("Stages of a batch")
-        .tags("shard", "", "stage", "frame_period")
-        .register(registry);
-    FunctionTimer.builder(
-            "leasehold.hop",
-            frameClock,
-            FrameClock::getReceivedCount,
-            FrameClock::getTotalRoundTripNanos,
-            TimeUnit.NANOSECONDS)
-        .description("Stages of a batch")
-        .tags("shard", "", "stage", "round_trip")
-        .register(registry);
+    frameClock.registerTimers(registry);
     Gauge.builder("leasehold.frame.period", frameClock, clock -> clock.getPeriodNanos() / 1e9)
         .baseUnit("seconds")
         .description("The least time between two frames to one worker")

@@ -12,12 +12,21 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster under test: one that was started for the run, or one that was already running. */
 public final class TargetCluster implements AutoCloseable {
   /** A node; {@code process} is null if it runs on another machine. */
-  public record Node(String name, boolean isWorker, URI url, @Nullable ProcessHandle process) {}
+  public record Node(String name, NodeRole role, URI url, @Nullable ProcessHandle process) {
+    public boolean isWorker() {
+      return role == NodeRole.WORKER;
+    }
+
+    public boolean isStore() {
+      return role == NodeRole.STORE;
+    }
+  }
 
   private final @Nullable LocalCluster local;
   private final @Nullable OtherInstallation installation;
@@ -166,7 +175,7 @@ public final class TargetCluster implements AutoCloseable {
           nodes.add(
               new Node(
                   node.path("name").asText(),
-                  node.path("role").asText().equals("worker"),
+                  NodeRole.valueOf(node.path("role").asText().toUpperCase(Locale.ROOT)),
                   URI.create(url),
                   null));
         }
@@ -177,12 +186,7 @@ public final class TargetCluster implements AutoCloseable {
             .findProcess(node.name())
             .ifPresent(
                 process ->
-                    nodes.add(
-                        new Node(
-                            node.name(),
-                            node.role() == NodeRole.WORKER,
-                            local.getUrl(node),
-                            process)));
+                    nodes.add(new Node(node.name(), node.role(), local.getUrl(node), process)));
       }
     }
     runningNodes = nodes;

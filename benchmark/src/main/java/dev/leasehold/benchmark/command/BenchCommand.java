@@ -9,6 +9,7 @@ import dev.leasehold.benchmark.WorldReport;
 import dev.leasehold.benchmark.WorldSummary;
 import dev.leasehold.benchmark.access.OtherInstallation;
 import dev.leasehold.benchmark.access.TargetCluster;
+import dev.leasehold.benchmark.breakdown.BreakdownMarkdown;
 import dev.leasehold.benchmark.load.SocketProvider;
 import dev.leasehold.benchmark.load.Violations;
 import dev.leasehold.benchmark.mesh.MeshWorkload;
@@ -113,7 +114,8 @@ public final class BenchCommand implements ExtensionCommand {
   @Option(
       names = "--report",
       paramLabel = "FILE",
-      description = "Also write the JSON report, with its timeline, to FILE.")
+      description =
+          "Also write the JSON report to FILE, and its tables of where the time goes to FILE.md.")
   private @Nullable Path reportFile;
 
   @Option(
@@ -230,6 +232,8 @@ public final class BenchCommand implements ExtensionCommand {
     output.print(BenchSupport.JSON.valueToTree(report), WorldSummary.formatReport(report));
     if (reportFile != null) {
       BenchSupport.JSON.writeValue(reportFile.toFile(), report);
+      Files.writeString(
+          Path.of(reportFile + ".md"), BreakdownMarkdown.formatBreakdown(report.breakdown()));
     }
     return report.violationCount() == 0 && report.failure() == null ? 0 : 1;
   }

@@ -26,7 +26,7 @@ public final class CommandStatistics {
   private final List<LatencyTimeline> timelines;
 
   /** For commands that are checked but not reported. */
-  CommandStatistics() {
+  public CommandStatistics() {
     this(null, Set.of(), List.of());
   }
 
@@ -45,6 +45,10 @@ public final class CommandStatistics {
 
   public RecoveryMeter getRecoveryMeter() {
     return recoveryMeter;
+  }
+
+  public boolean hasFailedObjects() {
+    return !failedObjects.isEmpty();
   }
 
   public LatencySummary summarizeHotObject() {

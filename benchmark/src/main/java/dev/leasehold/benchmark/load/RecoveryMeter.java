@@ -86,6 +86,12 @@ public final class RecoveryMeter {
             senderDelayNanos / 1e9);
   }
 
+  /** Returns the time of the signal in seconds since 1970. */
+  public double computeSignalSeconds() {
+    return System.currentTimeMillis() / 1e3
+        - (System.nanoTime() - requireNonNull(signal).timeNanos()) / 1e9;
+  }
+
   public @Nullable Probes getProbes() {
     return probes;
   }

@@ -9,6 +9,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +31,9 @@ public final class ClusterSampler {
   private final Map<TargetCluster.Node, Sample> metricsByNode = new ConcurrentHashMap<>();
   private final Map<ProcessHandle, Sample> resourcesByProcess = new ConcurrentHashMap<>();
   private final List<Sample> metricsBeforeRestarts = new CopyOnWriteArrayList<>();
+  private final Map<String, Scrape> latestScrapesByName = new ConcurrentHashMap<>();
+  private long tickStartNanos;
+  private double dueTicksPerSecond;
   private volatile List<ProcessHandle> generatorProcesses = List.of(ProcessHandle.current());
 
   public ClusterSampler(TargetCluster cluster) {
@@ -41,9 +45,26 @@ public final class ClusterSampler {
     generatorProcesses = processes;
   }
 
+  /** From now on, ticks that are missing from this rate count as late. */
+  public synchronized void expectTicks(double ticksPerSecond) {
+    tickStartNanos = System.nanoTime();
+    dueTicksPerSecond = ticksPerSecond;
+  }
+
+  /** Returns the metrics of the nodes that answered in the latest sample, and this process's. */
+  public synchronized List<Scrape> listLatestScrapes() {
+    List<Scrape> scrapes = new ArrayList<>(latestScrapesByName.values());
+    scrapes.add(
+        new Scrape("bench", Scrape.GENERATOR_ROLE, System.nanoTime(), Scrape.readOwnMetrics()));
+    return scrapes;
+  }
+
   /** One sample is taken at a time, so that a lower counter proves a restart. */
   public synchronized Sample takeSample() {
     Sample total = takeResourceSample();
+    total.addValue(
+        Quantity.DUE_TICKS, dueTicksPerSecond * (total.timeNanos - tickStartNanos) / 1e9);
+    latestScrapesByName.clear();
     Set<TargetCluster.Node> answeringNodes = ConcurrentHashMap.newKeySet();
     cluster.getRunningNodes().stream()
         .map(node -> scrapeMetrics(node, answeringNodes))
@@ -63,7 +84,7 @@ public final class ClusterSampler {
   public LatencySummary measureTickLateness(Duration duration) {
     Sample start = takeSample();
     Polling.sleepFor(duration);
-    return ClusterUsage.computeBetween(start, takeSample()).tickLateness();
+    return ClusterUsage.summarizeReportedLateness(start, takeSample());
   }
 
   /** A node on another machine counts as one thread named "process". */
@@ -86,7 +107,7 @@ public final class ClusterSampler {
     var total = new Sample();
     for (TargetCluster.Node node : cluster.getRunningNodes()) {
       if (node.process() != null) {
-        readNodeResources(node.process(), node.isWorker());
+        readNodeResources(node.process(), !node.isStore());
       }
     }
     generatorProcesses.forEach(
@@ -111,14 +132,17 @@ public final class ClusterSampler {
                 return false;
               }
               metricsByNode.merge(node, parseMetrics(node, response.body()), this::replaceMetrics);
+              String role = node.role().getLabel();
+              latestScrapesByName.put(
+                  node.name(), new Scrape(node.name(), role, System.nanoTime(), response.body()));
               return answeringNodes.add(node);
             });
   }
 
   private static Sample parseMetrics(TargetCluster.Node node, String text) {
-    Sample sample = Sample.parseMetrics(text, node.isWorker());
+    Sample sample = Sample.parseMetrics(text, !node.isStore());
     if (node.process() == null) {
-      sample.addValue(selectCpuQuantity(node.isWorker()), sample.reportedCpuSeconds);
+      sample.addValue(selectCpuQuantity(!node.isStore()), sample.reportedCpuSeconds);
     }
     return sample;
   }

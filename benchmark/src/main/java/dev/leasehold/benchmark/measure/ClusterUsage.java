@@ -11,6 +11,8 @@ import java.util.function.ToDoubleFunction;
  * histogram bucket. Memory is the resident set at the end. Resource figures other than CPU are 0
  * for a remote cluster and outside Linux.
  *
+ * @param tickLateness includes the ticks that fell due and did not run
+ * @param workerCores includes separate gateways, as does {@code workerGibibytes}
  * @param stealCores what the host withheld from the machine that runs the benchmark
  * @param hopMicrosByStage the mean of each stage that the nodes time
  * @param networkMegabytesPerSecond all loopback traffic of the machine, clients included
@@ -92,12 +94,39 @@ public record ClusterUsage(
     return quotients;
   }
 
+  /**
+   * Ticks that fell due and that no worker has counted get the least lateness that they can have,
+   * which is that of the most recent ones.
+   */
   private static LatencySummary summarizeLateness(Sample start, Sample end) {
+    NavigableMap<Double, Double> buckets = computeLatenessBuckets(start, end);
+    double dueCount = end.getValue(Quantity.DUE_TICKS) - start.getValue(Quantity.DUE_TICKS);
+    double missingCount = dueCount - buckets.getOrDefault(Double.POSITIVE_INFINITY, 0.0);
+    if (dueCount > 0 && missingCount > 0) {
+      double duePerSecond = dueCount * 1e9 / (end.timeNanos - start.timeNanos);
+      buckets.replaceAll((bound, count) -> count + Math.min(missingCount, duePerSecond * bound));
+    }
+    return summarizeBuckets(buckets, buckets.getOrDefault(Double.POSITIVE_INFINITY, 0.0));
+  }
+
+  /** Summarizes the workers' histogram alone. The count is that of the ticks that ran. */
+  static LatencySummary summarizeReportedLateness(Sample start, Sample end) {
+    return summarizeBuckets(
+        computeLatenessBuckets(start, end),
+        end.getValue(Quantity.TICKS) - start.getValue(Quantity.TICKS));
+  }
+
+  private static NavigableMap<Double, Double> computeLatenessBuckets(Sample start, Sample end) {
     NavigableMap<Double, Double> buckets = new TreeMap<>(end.latenessBuckets);
     buckets.replaceAll((bound, count) -> count - start.latenessBuckets.getOrDefault(bound, 0.0));
+    return buckets;
+  }
+
+  private static LatencySummary summarizeBuckets(
+      NavigableMap<Double, Double> buckets, double tickCount) {
     double count = buckets.getOrDefault(Double.POSITIVE_INFINITY, 0.0);
     return new LatencySummary(
-        (long) count,
+        Math.round(tickCount),
         findBoundMillis(buckets, 0.5 * count),
         findBoundMillis(buckets, 0.99 * count),
         findBoundMillis(buckets, 0.999 * count),

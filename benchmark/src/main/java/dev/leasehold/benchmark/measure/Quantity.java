@@ -11,6 +11,8 @@ public enum Quantity {
   ACTIVATIONS("leasehold_activations_total", false),
   EXPIRED_REGISTRATIONS("leasehold_registrations_expired_total", false),
   TICKING_OBJECTS("leasehold_objects_ticking", true),
+  /** The ticks that the world's objects should have run. */
+  DUE_TICKS(null, false),
   WORKER_CPU_SECONDS(null, false),
   STORE_CPU_SECONDS(null, false),
   GENERATOR_CPU_SECONDS(null, false),

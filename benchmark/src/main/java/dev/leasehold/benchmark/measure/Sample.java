@@ -28,9 +28,8 @@ public final class Sample {
   /** Reads a node's metrics in the Prometheus text format, summing over labels. */
   static Sample parseMetrics(String text, boolean isWorker) {
     var sample = new Sample();
-    text.lines()
-        .filter(line -> line.startsWith("leasehold_") || line.startsWith("process_"))
-        .forEach(line -> sample.addMetric(line, isWorker ? "worker" : "store"));
+    Series.parseLines(text)
+        .forEach(series -> sample.addMetric(series, isWorker ? "worker" : "store"));
     return sample;
   }
 
@@ -59,37 +58,27 @@ public final class Sample {
     addends.forEach((key, value) -> totals.merge(key, value, Double::sum));
   }
 
-  private void addMetric(String line, String role) {
-    String name = line.substring(0, line.contains("{") ? line.indexOf('{') : line.indexOf(' '));
-    double value = parseNumber(line.substring(line.lastIndexOf(' ') + 1));
-    switch (name) {
+  private void addMetric(Series series, String role) {
+    double value = series.value();
+    switch (series.name()) {
       case "process_cpu_seconds_total" -> reportedCpuSeconds = value;
       case "leasehold_tick_lateness_seconds_bucket" ->
-          latenessBuckets.merge(parseNumber(getLabel(line, "le")), value, Double::sum);
+          latenessBuckets.merge(series.getUpperBound(), value, Double::sum);
       case "leasehold_shard_frames_received_total" ->
           frameCounts.merge(role + " received", value, Double::sum);
       case "leasehold_shard_frames_sent_total" ->
           frameCounts.merge(role + " sent", value, Double::sum);
       case "leasehold_hop_seconds_sum" ->
-          hopSeconds.merge(role + " " + getLabel(line, "stage"), value, Double::sum);
+          hopSeconds.merge(role + " " + series.getLabel("stage"), value, Double::sum);
       case "leasehold_hop_seconds_count" ->
-          hopCounts.merge(role + " " + getLabel(line, "stage"), value, Double::sum);
+          hopCounts.merge(role + " " + series.getLabel("stage"), value, Double::sum);
       default -> {
         for (Quantity quantity : Quantity.values()) {
-          if (name.equals(quantity.metricName)) {
+          if (series.name().equals(quantity.metricName)) {
             addValue(quantity, value);
           }
         }
       }
     }
-  }
-
-  private static double parseNumber(String text) {
-    return Double.parseDouble(text.replace("Inf", "Infinity"));
-  }
-
-  private static String getLabel(String line, String name) {
-    int start = line.lastIndexOf(name + "=\"") + name.length() + 2;
-    return line.substring(start, line.indexOf('"', start));
   }
 }

@@ -4,13 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.benchmark.access.TargetCluster;
 import dev.leasehold.benchmark.measure.ProcFiles.ThreadTime;
+import dev.leasehold.transport.machine.MachineMetrics;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.regex.Pattern;
 
 /** The CPU times of the nodes' threads at one time. */
 public final class ThreadSample {
@@ -20,8 +20,6 @@ public final class ThreadSample {
    * @param maxCores the use of the busiest single thread, which is saturated near 1
    */
   public record ThreadUsage(String name, double cores, double maxCores) {}
-
-  private static final Pattern NUMBER = Pattern.compile("[-# ]\\d+|-$");
 
   private final long timeNanos = System.nanoTime();
   private final Map<TargetCluster.Node, Map<String, ThreadTime>> timesByNode;
@@ -52,13 +50,14 @@ public final class ThreadSample {
           String storeGroup = leaders.contains(node.name()) ? "leader" : "followers";
           Map<String, ThreadUsage> group =
               groups.computeIfAbsent(
-                  node.isWorker() ? "workers" : storeGroup, _ -> new HashMap<>());
+                  node.isStore() ? storeGroup : node.isWorker() ? "workers" : "gateways",
+                  _ -> new HashMap<>());
           Map<String, ThreadTime> startTimes = start.timesByNode.getOrDefault(node, Map.of());
           times.forEach(
               (id, time) -> {
                 ThreadTime startTime = startTimes.getOrDefault(id, new ThreadTime("", 0));
                 double cores = (time.cpuSeconds() - startTime.cpuSeconds()) / seconds;
-                String name = NUMBER.matcher(time.name()).replaceAll("");
+                String name = MachineMetrics.removeThreadNumber(time.name());
                 group.merge(name, new ThreadUsage(name, cores, cores), ThreadSample::addUsages);
               });
         });

@@ -9,6 +9,7 @@ import dev.leasehold.benchmark.workload.Workload;
 import dev.leasehold.benchmark.workload.WorldSnapshot;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -42,6 +43,11 @@ public final class MeshWorkload implements Workload {
   @Override
   public String getHotObject() {
     return layout.formatId(layout.getHotEntity());
+  }
+
+  @Override
+  public Map<String, Integer> getHopCounts() {
+    return Map.of("write", 0, "touch", 2, "chain", 12);
   }
 
   @Override

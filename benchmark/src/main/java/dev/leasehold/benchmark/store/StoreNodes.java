@@ -3,6 +3,7 @@ package dev.leasehold.benchmark.store;
 import dev.leasehold.admin.cluster.LocalCluster;
 import dev.leasehold.admin.cluster.LocalNode;
 import dev.leasehold.benchmark.access.TargetCluster;
+import dev.leasehold.protocol.control.NodeRole;
 import dev.leasehold.transport.netty.NettyNetwork;
 import dev.leasehold.transport.netty.NodeCredentials;
 import java.io.IOException;
@@ -30,7 +31,7 @@ public record StoreNodes(
       nodes.add(
           new TargetCluster.Node(
               store.formatAddress(),
-              /* isWorker= */ false,
+              NodeRole.STORE,
               cluster.getUrl(store),
               cluster.findProcess(store.name()).orElseThrow()));
     }

@@ -4,6 +4,7 @@ import dev.leasehold.benchmark.load.SimulatedClient;
 import dev.leasehold.benchmark.load.Violations;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
@@ -49,6 +50,9 @@ public interface Workload {
 
   /** Returns the ID of the busiest object. */
   String getHotObject();
+
+  /** Returns some methods that write, each with the mean number of its messages in sequence. */
+  Map<String, Integer> getHopCounts();
 
   int getPlayerCount();
 

@@ -5,6 +5,7 @@ import dev.leasehold.benchmark.workload.Workload;
 import dev.leasehold.benchmark.workload.WorldSnapshot;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 
@@ -49,6 +50,11 @@ public final class WorldWorkload implements Workload {
   @Override
   public String getHotObject() {
     return WorldLayout.AUCTION_HOUSE;
+  }
+
+  @Override
+  public Map<String, Integer> getHopCounts() {
+    return Map.of("walk", 2, "attack", 4);
   }
 
   @Override

@@ -156,6 +156,13 @@ public final class Schedule {
     return nextTickMillis;
   }
 
+  /** Returns by how much the planned tick is late on {@code clock}; 0 or less if it is not. */
+  public long computeLatenessMillis(TickClock clock, long nowMillis) {
+    return intervalMillis == 0 || clock.generation() != clockGeneration
+        ? 0
+        : nowMillis - nextTickMillis - (clock.computeOffsetMillis(nowMillis) - clockOffsetMillis);
+  }
+
   /** Returns {@code ctx.elapsedMs} of the latest tick. */
   public long getElapsedMillis() {
     return elapsedMillis;

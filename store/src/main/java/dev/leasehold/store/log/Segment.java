@@ -2,6 +2,9 @@ package dev.leasehold.store.log;
 
 import dev.leasehold.store.storage.CorruptDataException;
 import dev.leasehold.store.storage.DurableFiles;
+import dev.leasehold.transport.HopStages;
+import io.micrometer.core.instrument.Metrics;
+import io.micrometer.core.instrument.Timer;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -14,6 +17,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +27,10 @@ import org.jspecify.annotations.Nullable;
  * of an earlier use are invalid. docs/storage.md gives the layout.
  */
 final class Segment implements AutoCloseable {
+  /** The write and sync of one batch. It is global because all logs of a process share a disk. */
+  private static final Timer SYNC_TIMER =
+      HopStages.registerTimer(Metrics.globalRegistry, "log_sync");
+
   /** Records start in the second page, so a torn record write cannot damage the header. */
   static final int FIRST_RECORD_OFFSET = 4096;
 
@@ -198,10 +206,12 @@ final class Segment implements AutoCloseable {
     }
     int endOffset = getEndOffset();
     buffer.flip();
+    long startNanos = System.nanoTime();
     while (buffer.hasRemaining()) {
       file.getChannel().write(buffer, (long) endOffset + buffer.position());
     }
     file.getChannel().force(false);
+    SYNC_TIMER.record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
     synchronized (this) {
       for (LogRecord record : records) {
         endOffset += record.getStoredBytes();

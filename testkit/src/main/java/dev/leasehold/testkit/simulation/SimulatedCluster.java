@@ -78,7 +78,7 @@ public final class SimulatedCluster {
   private final List<ReplicaComparison> comparisons = new ArrayList<>();
   private final SimulatedWorld world;
   private final Options options;
-  private final MeterRegistry workerMeters = new SimpleMeterRegistry();
+  final MeterRegistry workerMeters = new SimpleMeterRegistry();
   private final WorkerMetrics workerMetrics = new WorkerMetrics(workerMeters);
   private final List<ScriptLogEntry> scriptLog = new ArrayList<>();
   private final ClusterRouter operatorRouter;

@@ -1,11 +1,16 @@
 package dev.leasehold.transport.clocked;
 
+import dev.leasehold.transport.HopStages;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The batching rule of a store node: it sends each worker at most one frame per period, and each
@@ -54,8 +59,11 @@ public final class FrameClock {
   private final List<DelayProbe> probes = new CopyOnWriteArrayList<>();
   private final LongAdder sentCount = new LongAdder();
   private final LongAdder receivedCount = new LongAdder();
-  private final LongAdder totalPeriodNanos = new LongAdder();
-  private final LongAdder totalRoundTripNanos = new LongAdder();
+
+  private volatile @Nullable Timer periods;
+
+  /** The round trips of the received frames, without the time in the worker. */
+  private volatile @Nullable Timer roundTrips;
 
   /** The number of round trips with a high queueing delay, minus the number of the others. */
   private final LongAdder delayBalance = new LongAdder();
@@ -141,20 +149,22 @@ public final class FrameClock {
     return receivedCount.sum();
   }
 
-  /** Returns the sum of the periods of the sent frames. */
-  public long getTotalPeriodNanos() {
-    return totalPeriodNanos.sum();
+  /** Starts to time the stages {@code frame_period} and {@code round_trip}. */
+  public void registerTimers(MeterRegistry registry) {
+    periods = HopStages.registerTimer(registry, "frame_period");
+    roundTrips = HopStages.registerTimer(registry, "round_trip");
   }
 
-  /** Returns the sum of the round trips of the received frames, without the time in the worker. */
-  public long getTotalRoundTripNanos() {
-    return totalRoundTripNanos.sum();
+  private static void recordDuration(@Nullable Timer timer, long durationNanos) {
+    if (timer != null) {
+      timer.record(durationNanos, TimeUnit.NANOSECONDS);
+    }
   }
 
   /** {@code minRoundTripNanos} is the least round trip of the frame's connection. */
   void countReceivedFrame(long roundTripNanos, long minRoundTripNanos) {
     receivedCount.increment();
-    totalRoundTripNanos.add(roundTripNanos);
+    recordDuration(roundTrips, roundTripNanos);
     long delayNanos = roundTripNanos - minRoundTripNanos;
     delayBalance.add(periodPerDelay * delayNanos > periodNanos ? 1 : -1);
     congestionBalance.add(delayNanos > CONGESTION_ROUND_TRIP_DELAY_NANOS ? 1 : -1);
@@ -163,7 +173,7 @@ public final class FrameClock {
   /** Returns whether the frame carries a permit. */
   boolean countSentFrame(long nowNanos) {
     sentCount.increment();
-    totalPeriodNanos.add(periodNanos);
+    recordDuration(periods, periodNanos);
     if (nowNanos - updateNanos >= UPDATE_INTERVAL_NANOS) {
       updatePeriod(nowNanos);
     }

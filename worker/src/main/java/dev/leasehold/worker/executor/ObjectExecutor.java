@@ -65,6 +65,7 @@ public final class ObjectExecutor implements AutoCloseable {
   private final QueueLimits queueLimits;
   private final CrashLoopDetector crashLoops;
   private final ActivationDriver driver;
+  private final OverdueTicks overdueTicks;
   private final CompletableFuture<Boolean> drained = new CompletableFuture<>();
   private volatile List<ShardRegistration> registrations = List.of();
   private volatile ExecutorStatus status = ExecutorStatus.EMPTY;
@@ -89,6 +90,7 @@ public final class ObjectExecutor implements AutoCloseable {
     scheduler = new Scheduler(loop, clock);
     releases = new ReleaseCache(context, clock, scheduler);
     memory = new MemoryBudget(context.memory(), clock);
+    overdueTicks = new OverdueTicks(clock, context.metrics());
     queueLimits = new QueueLimits(clock, releases);
     crashLoops = new CrashLoopDetector(context, clock, turn, scheduler, releases);
     RetainedLogLimit logLimit =
@@ -277,6 +279,7 @@ public final class ObjectExecutor implements AutoCloseable {
       }
     }
     releaseIdleObjects();
+    overdueTicks.scanIfDue(registrations);
     status =
         new ExecutorStatus(
             activeCount, tickingCount, admission.getQueuedInputCount(), loadPermille);

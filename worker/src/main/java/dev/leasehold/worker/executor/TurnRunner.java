@@ -182,6 +182,7 @@ final class TurnRunner {
     }
     turn.begin(activation);
     turn.history.setQueuedNanos(clock.getNanoTime() - input.arrivalNanos());
+    metrics.sampleQueueDelay(input, clock.getNanoTime());
     try {
       switch (input) {
         case Input.FromObject message -> runMessage(activation, message);

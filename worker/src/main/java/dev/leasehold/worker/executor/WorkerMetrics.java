@@ -1,15 +1,21 @@
 package dev.leasehold.worker.executor;
 
 import dev.leasehold.transport.FailoverTimeline;
+import dev.leasehold.transport.HopStages;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 
 /** The meters that all executors of a process share. */
 public final class WorkerMetrics {
+  /** One of this many inputs has its time in the mailbox recorded. */
+  private static final int QUEUE_SAMPLE_INTERVAL = 16;
+
   final LongAdder turns;
   final LongAdder ticks;
   final LongAdder objectMessages;
@@ -25,6 +31,12 @@ public final class WorkerMetrics {
   final AtomicLong lastRecoveryMillis = new AtomicLong();
   final Timer tickLateness;
   final FailoverTimeline<FailoverStep> timeline = new FailoverTimeline<>(FailoverStep.class);
+
+  /** From the end of a batch until the worker learns of its commit. */
+  final Timer batchCommits;
+
+  private final Timer commandQueueDelays;
+  private final Timer messageQueueDelays;
   private final MeterRegistry registry;
 
   public WorkerMetrics(MeterRegistry registry) {
@@ -58,10 +70,24 @@ public final class WorkerMetrics {
                 .description(FailoverTimeline.METRIC_DESCRIPTION)
                 .tags("step", step, "edge", edge)
                 .register(registry));
+    batchCommits = HopStages.registerTimer(registry, "batch_acknowledgement");
+    commandQueueDelays = HopStages.registerTimer(registry, "command_queue");
+    messageQueueDelays = HopStages.registerTimer(registry, "message_queue");
     tickLateness =
         Timer.builder("leasehold.tick.lateness")
-            .description("Time from a tick's planned time to its start")
+            .description(
+                "Time from a tick's planned time to its start, or until now if it cannot start")
             .register(registry);
+  }
+
+  /**
+   * Samples the time from the arrival of {@code input} to {@code nowNanos}, when its turn starts.
+   */
+  void sampleQueueDelay(Input input, long nowNanos) {
+    if (ThreadLocalRandom.current().nextInt(QUEUE_SAMPLE_INTERVAL) == 0) {
+      (input instanceof Input.FromClient ? commandQueueDelays : messageQueueDelays)
+          .record(nowNanos - input.arrivalNanos(), TimeUnit.NANOSECONDS);
+    }
   }
 
   void countScriptError(int release) {

@@ -3,15 +3,17 @@ package dev.leasehold.store.shard.leader;
 import dev.leasehold.store.shard.state.ShardState;
 import dev.leasehold.transport.DurationSum;
 import dev.leasehold.transport.FailoverTimeline;
+import dev.leasehold.transport.HopStages;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.FunctionTimer;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
+import io.micrometer.core.instrument.Timer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 
@@ -26,7 +28,7 @@ final class LeaderMetrics {
   private final List<Meter> meters = new ArrayList<>();
 
   /** From the decoding of a batch on a socket thread until the sequencer takes it. */
-  final DurationSum receiveDelays = new DurationSum();
+  final Timer receiveDelays;
 
   final DurationSum timerDelays = new DurationSum();
   long appliedRecordCount;
@@ -39,7 +41,8 @@ final class LeaderMetrics {
       CallDispatcher calls) {
     this.state = state;
     registry = context.meterRegistry();
-    tags = Tags.of("shard", Integer.toString(context.shardId()));
+    String shard = Integer.toString(context.shardId());
+    tags = Tags.of("shard", shard);
     addTimer(
         "leasehold.shard.timer.lateness",
         "Lateness of a periodic timer of the sequencer",
@@ -54,11 +57,10 @@ final class LeaderMetrics {
         "Log entries, from proposal to commit",
         tags,
         proposer.commitTimes);
-    Map.of("sequencer_queue", receiveDelays, "commit", proposer.commitTimes)
-        .forEach(
-            (stage, durations) ->
-                addTimer(
-                    "leasehold.hop", "Stages of a batch", tags.and("stage", stage), durations));
+    receiveDelays = HopStages.registerTimer(registry, "sequencer_queue", shard);
+    Timer commits = HopStages.registerTimer(registry, "commit", shard);
+    proposer.commitTimes.copyTo(commits);
+    Collections.addAll(meters, receiveDelays, commits);
 
     addGauge(
         "leasehold.shard.backlog.bytes",
