@@ -15,13 +15,13 @@ class ShardMapTest {
     for (int shardCount = 1; shardCount <= Frame.MAX_SHARD_COUNT; shardCount++) {
       ShardMap map = ShardMap.createUniform(shardCount, false);
       for (Range range : map.ranges().subList(1, shardCount)) {
-        assertThat(range.firstHash() * shardCount >>> 32).isEqualTo(range.shardId());
-        assertThat((range.firstHash() - 1) * shardCount >>> 32).isEqualTo(range.shardId() - 1);
+        assertThat((range.firstHash() * shardCount) >>> 32).isEqualTo(range.shardId());
+        assertThat(((range.firstHash() - 1) * shardCount) >>> 32).isEqualTo(range.shardId() - 1);
       }
       for (int key = 0; key < 500; key++) {
         String objectId = "orc/{district7}" + key;
         assertThat(map.getShardId(objectId))
-            .isEqualTo((ObjectIds.computeHash(objectId) >>> 32) * shardCount >>> 32);
+            .isEqualTo(((ObjectIds.computeHash(objectId) >>> 32) * shardCount) >>> 32);
       }
     }
   }
