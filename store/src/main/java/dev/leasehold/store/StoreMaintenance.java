@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.store.node.MaintenanceRequest;
 import dev.leasehold.store.peer.PeerMessage.NodeStatus;
+import dev.leasehold.store.peer.ReplicaId;
 import dev.leasehold.store.peer.ReplicaStatus;
 import dev.leasehold.store.peer.StoreMember;
 import dev.leasehold.store.replication.Replica;
@@ -109,7 +110,9 @@ public final class StoreMaintenance implements AutoCloseable {
           "group " + groupId + " has moved off " + name,
           () -> {
             ReplicaStatus leader = ReplicaStatus.findLeader(listNodes(), groupId);
-            return leader != null && !leader.voters().isEmpty() && !leader.voters().contains(name);
+            return leader != null
+                && leader.isStableLeader()
+                && !leader.configuration().includesNode(name);
           });
       progressListener.accept("Group " + groupId + " no longer uses " + name);
     }
@@ -158,9 +161,16 @@ public final class StoreMaintenance implements AutoCloseable {
 
   private static boolean hasQuorum(List<NodeStatus> nodes, int groupId) {
     ReplicaStatus leader = ReplicaStatus.findLeader(nodes, groupId);
-    return leader != null
-        && 2 * nodes.stream().filter(node -> node.hasCurrentReplica(groupId)).count()
-            > leader.voters().size();
+    if (leader == null) {
+      return false;
+    }
+    List<ReplicaId> voters = leader.configuration().voters();
+    return 2
+            * nodes.stream()
+                .filter(
+                    node -> voters.contains(node.getReplicaId()) && node.hasCurrentReplica(groupId))
+                .count()
+        > voters.size();
   }
 
   private List<NodeStatus> listNodes() throws IOException, InterruptedException {

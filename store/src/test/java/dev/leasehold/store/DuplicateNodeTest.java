@@ -7,13 +7,17 @@ import com.google.protobuf.BytesValue;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
 import dev.leasehold.protocol.ShardMap;
+import dev.leasehold.store.peer.GroupConfiguration;
 import dev.leasehold.store.peer.Incarnation;
 import dev.leasehold.store.peer.PeerMessage.NodeStatus;
 import dev.leasehold.store.peer.PeerTransport;
 import dev.leasehold.store.peer.Reachability;
+import dev.leasehold.store.peer.ReplicaId;
+import dev.leasehold.store.storage.DurableFiles;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.machine.Polling;
 import dev.leasehold.transport.netty.NettyEventLoop;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -33,29 +37,88 @@ class DuplicateNodeTest {
 
   @TempDir Path directory;
 
+  /** Starts another node named a, which {@code cluster.nodes} lists as {@code replacement}. */
+  private Map<String, String> startReplacement(StoreFixture cluster) throws Exception {
+    cluster.assignAddress("replacement");
+    Map<String, String> addresses = new TreeMap<>(cluster.addresses);
+    addresses.put("a", cluster.addresses.remove("replacement"));
+    addresses.remove("replacement");
+    StoreNode original = cluster.nodes.remove("a");
+    cluster.startNode(
+        new StoreNodeConfig(
+            "a",
+            directory.resolve("replacement"),
+            "test",
+            1,
+            addresses,
+            addresses.get("a"),
+            null,
+            false));
+    cluster.nodes.put("replacement", cluster.nodes.remove("a"));
+    if (original != null) {
+      cluster.nodes.put("a", original);
+    }
+    return addresses;
+  }
+
   @Test
-  void replacedMachineVotesOnlyAfterItsReplacementHasStopped() throws Exception {
+  void replacedMachineNeverCountsTowardAQuorumAgain() throws Exception {
     try (StoreFixture cluster = new StoreFixture(directory, 1, "a", "b", "c")) {
       cluster.startNodes("a", "b", "c");
       cluster.appendElements(5);
       cluster.waitUntilReady();
       cluster.stopNodes("a");
-      cluster.assignAddress("replacement");
-      Map<String, String> addresses = new TreeMap<>(cluster.addresses);
-      addresses.put("a", cluster.addresses.remove("replacement"));
-      addresses.remove("replacement");
-      cluster.startNode(
-          new StoreNodeConfig(
-              "a",
-              directory.resolve("replacement"),
-              "test",
-              1,
-              addresses,
-              addresses.get("a"),
-              null,
-              false));
+      startReplacement(cluster);
       cluster.waitUntilReady();
-      cluster.nodes.put("replacement", cluster.nodes.remove("a"));
+      cluster.appendElements(5);
+
+      // Only the groups' logs still tell of the replacement.
+      cluster.stopNodes("replacement", "b", "c");
+      Files.delete(directory.resolve("b/groups/incarnations"));
+      Files.delete(directory.resolve("c/groups/incarnations"));
+      cluster.startNodes("a", "b", "c");
+      assertThat(cluster.fatalErrors.poll(30, TimeUnit.SECONDS))
+          .hasMessageContaining("was replaced");
+      cluster.stopNodes("b");
+      assertThatThrownBy(() -> cluster.readShard(Duration.ofMillis(2_500)))
+          .as("a read from the old machine and c")
+          .hasCauseInstanceOf(TimeoutException.class);
+
+      cluster.stopNodes("a");
+      DurableFiles.deleteRecursively(directory.resolve("a"));
+      cluster.startNodes("a", "b");
+      cluster.waitUntilReady();
+      cluster.stopNodes("c");
+      cluster.appendElements(1);
+    }
+  }
+
+  @Test
+  void emptyNodeWithTheNameOfARunningOneDoesNotReplaceIt() throws Exception {
+    try (StoreFixture cluster = new StoreFixture(directory, 1, "a", "b", "c")) {
+      cluster.startNodes("a", "b", "c");
+      cluster.appendElements(5);
+      cluster.waitUntilReady();
+      List<ReplicaId> voters =
+          cluster.nodes.get("a").listReplicas().getFirst().configuration().voters();
+      startReplacement(cluster);
+      cluster.waitUntil(cluster.nodes.get("replacement")::isSuperseded);
+      cluster.stopNodes("b");
+      cluster.appendElements(5);
+      assertThat(cluster.getConfiguration(0)).isEqualTo(new GroupConfiguration(voters, List.of()));
+    }
+  }
+
+  @Test
+  void originalOfACopiedDirectoryVotesOnlyAfterTheCopyHasStopped() throws Exception {
+    try (StoreFixture cluster = new StoreFixture(directory, 1, "a", "b", "c")) {
+      cluster.startNodes("a", "b", "c");
+      cluster.appendElements(5);
+      cluster.waitUntilReady();
+      cluster.stopNodes("a");
+      cluster.copyDirectory("a", "replacement");
+      Map<String, String> addresses = startReplacement(cluster);
+      cluster.waitUntilReady();
 
       cluster.startNodes("a");
       // The restarted node connects to the old address.
@@ -191,7 +254,8 @@ class DuplicateNodeTest {
           null,
           false,
           number,
-          List.of(new Incarnation(name, number, false)));
+          List.of(new Incarnation(name, number, false)),
+          HIGHEST_NUMBER);
     }
 
     @Override

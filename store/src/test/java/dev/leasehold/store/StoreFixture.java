@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.leasehold.store.group.StateMachine;
 import dev.leasehold.store.group.StorageView;
 import dev.leasehold.store.node.NodeCoordinator;
+import dev.leasehold.store.peer.GroupConfiguration;
 import dev.leasehold.store.peer.ReplicaStatus;
 import dev.leasehold.store.shard.leader.ShardContext;
 import dev.leasehold.store.storage.DiskSpace;
@@ -191,6 +192,16 @@ final class StoreFixture implements AutoCloseable {
                 nodes.get(name).listReplicas().stream()
                     .anyMatch(replica -> replica.groupId() == groupId && replica.isLeader()))
         .findFirst();
+  }
+
+  /** Returns the group's configuration, or an empty one while it is changing or has no leader. */
+  GroupConfiguration getConfiguration(int groupId) {
+    return nodes.values().stream()
+        .flatMap(node -> node.listReplicas().stream())
+        .filter(replica -> replica.groupId() == groupId && replica.isStableLeader())
+        .map(ReplicaStatus::configuration)
+        .findFirst()
+        .orElse(GroupConfiguration.EMPTY);
   }
 
   long countLeaderships(String name) {

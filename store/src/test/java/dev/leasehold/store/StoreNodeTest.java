@@ -233,6 +233,11 @@ class StoreNodeTest {
       operations.get();
     }
     cluster.waitUntil(() -> cluster.nodes.get("a").getGroupIds().isEmpty());
+    assertThat(
+            Polling.waitUntil(
+                Duration.ofMillis(500), Duration.ofMillis(20), cluster.nodes.get("a")::isReady))
+        .as("a removed node is ready")
+        .isFalse();
     cluster.stopNodes("a", "c");
     cluster.appendElements(1);
   }
@@ -280,7 +285,10 @@ class StoreNodeTest {
         () ->
             cluster.nodes.values().stream()
                     .flatMap(node -> node.listReplicas().stream())
-                    .filter(replica -> replica.voters().size() == 5)
+                    .filter(
+                        replica ->
+                            replica.isStableLeader()
+                                && replica.configuration().voters().size() == 5)
                     .count()
                 == 2);
     cluster.stopNodes("e", "a", "b", "c", "d");
@@ -308,8 +316,7 @@ class StoreNodeTest {
                 == 2);
     leaders.forEach(node -> node.getOptions().setCatchupMargin(1000));
 
-    cluster.waitUntil(
-        () -> cluster.nodes.get("a").listReplicas().getFirst().voters().contains("b"));
+    cluster.waitUntil(() -> cluster.getConfiguration(0).listVoterNames().contains("b"));
     cluster.appendElements(1);
   }
 
@@ -422,20 +429,17 @@ class StoreNodeTest {
             _ -> {})) {
       maintenance.removeNode(removedName);
     }
-    // The leader keeps failing to add the full node. In between, it must report its voters for
-    // longer than the commands' polling interval.
-    cluster.waitUntil(() -> !hasReportedVoters());
+    // The full node stays a learner. The leader must have no change in progress for longer than the
+    // commands' polling interval.
+    cluster.waitUntil(() -> cluster.getConfiguration(0).includesNode(fullName));
     cluster.waitUntil(
         () ->
             !Polling.waitUntil(
-                Duration.ofMillis(500), Duration.ofMillis(10), () -> !hasReportedVoters()));
+                Duration.ofMillis(500),
+                Duration.ofMillis(10),
+                () -> cluster.getConfiguration(0).voters().isEmpty()));
+    assertThat(cluster.getConfiguration(0).listVoterNames()).hasSize(3).doesNotContain(fullName);
     cluster.appendElements(1);
-  }
-
-  private boolean hasReportedVoters() {
-    return cluster.nodes.values().stream()
-        .flatMap(node -> node.listReplicas().stream())
-        .anyMatch(replica -> replica.groupId() == 0 && !replica.voters().isEmpty());
   }
 
   private List<String> listReplicaNodes() {

@@ -7,6 +7,7 @@ import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.store.StoreNodeConfig;
 import dev.leasehold.store.group.StorageWriter;
+import dev.leasehold.store.peer.ReplicaId;
 import dev.leasehold.store.peer.StoreMember;
 import dev.leasehold.store.replication.ReplicaFiles;
 import dev.leasehold.store.storage.CorruptDataException;
@@ -23,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,14 +42,17 @@ public final class DataDirectory implements AutoCloseable {
 
   private static final String INCARNATIONS_FILE = "incarnations";
   private static final String SHARD_MAP_FILE = "shard-map";
+  private static final String DIRECTORY_ID_FILE = "directory-id";
   private static final String LOST_NODES_FILE = "lost-nodes";
   private static final String GROUPS_DIRECTORY = "groups";
+  private static final int RANDOM_BIT_COUNT = 16;
   private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
   private static final Codec<Identity> IDENTITY_CODEC = Codec.of(Identity.class);
   private static final Codec<HeapSizes> HEAP_SIZES_CODEC = Codec.of(HeapSizes.class);
   private static final Codec<SavedIncarnations> INCARNATIONS_CODEC =
       Codec.of(SavedIncarnations.class);
   private static final Codec<ShardMap> SHARD_MAP_CODEC = Codec.of(ShardMap.class);
+  private static final Codec<DirectoryId> DIRECTORY_ID_CODEC = Codec.of(DirectoryId.class);
   private static final Codec<LostNodes> LOST_NODES_CODEC = Codec.of(LostNodes.class);
 
   private final StoreNodeConfig config;
@@ -58,6 +63,7 @@ public final class DataDirectory implements AutoCloseable {
   private final List<StoreMember> savedMembers;
   private final Set<String> lostNames;
   private volatile boolean isDataLossAccepted;
+  private volatile long directoryId;
   private volatile ShardMap shardMap;
 
   record Identity(
@@ -74,6 +80,8 @@ public final class DataDirectory implements AutoCloseable {
   record SavedIncarnation(String nodeName, long number) {}
 
   record SavedIncarnations(List<SavedIncarnation> incarnations) {}
+
+  record DirectoryId(long value) {}
 
   record LostNodes(List<String> names) {}
 
@@ -111,6 +119,11 @@ public final class DataDirectory implements AutoCloseable {
           corruptCopies.addCopy(root.resolve(GROUPS_DIRECTORY)));
     }
     shardMap = readShardMap();
+    if (identity == null) {
+      raiseDirectoryId(System.currentTimeMillis() << RANDOM_BIT_COUNT);
+    } else {
+      directoryId = readDirectoryId(root);
+    }
     savedMembers = identity == null ? List.of() : readHeapSizes(identity.members());
     if (identity != null) {
       if (identity.formatVersion() > versions.getLatestVersion()) {
@@ -186,6 +199,8 @@ public final class DataDirectory implements AutoCloseable {
     try {
       byte[] content =
           DurableFiles.readChecked(root.resolve(GROUPS_DIRECTORY).resolve(IDENTITY_FILE));
+      // The replicas are of no use without their ID.
+      readDirectoryId(root);
       return content == null ? null : IDENTITY_CODEC.decode(content);
     } catch (CorruptDataException error) {
       LOGGER.error("{}", error.getMessage());
@@ -204,6 +219,24 @@ public final class DataDirectory implements AutoCloseable {
   /** Returns the latest map that this node knows. Thread-safe. */
   public ShardMap getShardMap() {
     return shardMap;
+  }
+
+  private static long readDirectoryId(Path root) throws IOException {
+    byte[] content =
+        DurableFiles.readChecked(root.resolve(GROUPS_DIRECTORY).resolve(DIRECTORY_ID_FILE));
+    return content == null ? 0 : DIRECTORY_ID_CODEC.decode(content).value();
+  }
+
+  /** Returns the {@link ReplicaId#directoryId} of this node's replicas. Thread-safe. */
+  long getDirectoryId() {
+    return directoryId;
+  }
+
+  /** Makes the ID exceed {@code predecessorId}. Call it only before the node joins its cluster. */
+  void raiseDirectoryId(long predecessorId) {
+    if (directoryId <= predecessorId) {
+      directoryId = predecessorId + ThreadLocalRandom.current().nextInt(1, 1 << RANDOM_BIT_COUNT);
+    }
   }
 
   /** Returns {@code members} with their saved heap sizes. Peers repeat those of a damaged file. */
@@ -327,7 +360,13 @@ public final class DataDirectory implements AutoCloseable {
       }
       ReplicaFiles.seedReplica(
           staging.resolve(formatGroupName(groupId)),
-          voters,
+          voters.stream()
+              .map(
+                  name ->
+                      name.equals(config.name())
+                          ? new ReplicaId(name, directoryId)
+                          : ReplicaId.createPlaceholder(name))
+              .toList(),
           options,
           writer -> initialState.accept(groupId, writer));
     }
@@ -335,6 +374,9 @@ public final class DataDirectory implements AutoCloseable {
   }
 
   private void publishGroups(Path staging, List<StoreMember> members) throws IOException {
+    DurableFiles.writeChecked(
+        staging.resolve(DIRECTORY_ID_FILE),
+        DIRECTORY_ID_CODEC.encode(new DirectoryId(directoryId)));
     writeIdentity(staging, members);
     DurableFiles.moveAtomically(staging, root.resolve(GROUPS_DIRECTORY));
   }

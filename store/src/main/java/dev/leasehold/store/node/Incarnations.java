@@ -14,13 +14,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Lets one process at a time use a node's name. Raft counts names, so two processes of one name
- * could form two majorities.
+ * Lets one process at a time use a node's name. Raft tells data directories apart, but not two
+ * processes that run on copies of one directory, which could therefore form two majorities. No
+ * configuration can exclude the earlier one, because a group whose replicas all restart has no
+ * quorum.
  *
  * <p>A process takes a number above that of its predecessor, and its peers then refuse all lower
  * ones. It votes only after reports from peers in every majority, each of which has thereby fenced
- * the predecessor. Each node saves the numbers, so that the fence outlasts a restart of all those
- * peers.
+ * the predecessor, and enough of which have saved its number. A node sends a new number ahead of
+ * all later votes and acknowledgements, so no other node can combine those with the predecessor's.
  */
 final class Incarnations {
   private static final Logger LOGGER = LoggerFactory.getLogger(Incarnations.class);

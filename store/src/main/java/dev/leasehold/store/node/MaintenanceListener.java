@@ -125,9 +125,12 @@ final class MaintenanceListener implements Connection.Listener {
     }
     ReplicaStatus leader = transport.findLeader(groupId);
     return leader != null
-        && leader.voters().size() >= StoreMember.MIN_REPLICA_COUNT
-        && leader.voters().stream()
-            .allMatch(name -> name.equals(nodeName) || transport.hasCurrentReplica(name, groupId))
+        && leader.isStableLeader()
+        && leader.configuration().voters().size() >= StoreMember.MIN_REPLICA_COUNT
+        && leader.configuration().listVoterNames().stream()
+            .filter(name -> !name.equals(nodeName))
+            .map(transport::findStatus)
+            .allMatch(peer -> peer != null && peer.hasReadyReplica(groupId))
         && supervisor.deleteReplica();
   }
 }

@@ -37,6 +37,7 @@ final class MembershipWriter {
 
   private volatile CompletableFuture<?> directoryWrite = CompletableFuture.completedFuture(null);
 
+  private volatile Map<String, Long> latestIncarnations = Map.of();
   private volatile Map<String, Long> savedIncarnations = Map.of();
   private volatile boolean hasIncarnationWriteFailed;
 
@@ -89,6 +90,13 @@ final class MembershipWriter {
     if (!clusterExists) {
       membership.chooseInitialReplicaCount();
     }
+    if (!hasJoined()) {
+      transport.listStatuses().stream()
+          .flatMap(peer -> peer.replicas().stream())
+          .flatMap(replica -> replica.configuration().streamAllVoters())
+          .filter(voter -> voter.nodeName().equals(config.name()))
+          .forEach(voter -> directory.raiseDirectoryId(voter.directoryId()));
+    }
     List<StoreMember> members = membership.listMembers();
     directoryWrite =
         CompletableFuture.runAsync(
@@ -123,8 +131,14 @@ final class MembershipWriter {
     return !clusterExists;
   }
 
+  /** Returns whether the latest argument of {@link #saveIncarnations} is synced. Thread-safe. */
+  boolean areIncarnationsSaved() {
+    return latestIncarnations.equals(savedIncarnations);
+  }
+
   /** Starts saving {@code numbers} if they have changed, and no write is in progress. */
   void saveIncarnations(Map<String, Long> numbers) {
+    latestIncarnations = numbers;
     if (!hasJoined() || !directoryWrite.isDone() || numbers.equals(savedIncarnations)) {
       return;
     }
@@ -153,8 +167,9 @@ final class MembershipWriter {
               ReplicaStatus leader =
                   local != null && local.isLeader() ? local : transport.findLeader(groupId);
               return leader == null
-                  || leader.voters().isEmpty()
-                  || !Collections.disjoint(leader.voters(), directory.getLostNames());
+                  || !leader.isStableLeader()
+                  || !Collections.disjoint(
+                      leader.configuration().listVoterNames(), directory.getLostNames());
             });
   }
 }

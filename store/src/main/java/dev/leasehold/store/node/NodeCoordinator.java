@@ -10,6 +10,7 @@ import dev.leasehold.store.peer.DiskStatus;
 import dev.leasehold.store.peer.PeerMessage.NodeStatus;
 import dev.leasehold.store.peer.PeerTransport;
 import dev.leasehold.store.peer.Reachability;
+import dev.leasehold.store.peer.ReplicaId;
 import dev.leasehold.store.peer.ReplicaStatus;
 import dev.leasehold.store.peer.StoreMember;
 import dev.leasehold.store.replication.Replica;
@@ -100,7 +101,9 @@ public final class NodeCoordinator implements PeerTransport.Handler {
             config.checkpointLogBytes() / shardCount,
             () -> diskSpace.getFreeBytes() / shardCount,
             heapBytes / shardCount,
-            () -> placedMembers);
+            () -> placedMembers,
+            directory::getDirectoryId,
+            this::areIncarnationsSaved);
     membership = new Membership(config, heapBytes, directory.getSavedMembers());
     directory.getLostNames().forEach(membership::removeMember);
     leaderStability = new LeaderStability(directory.getShardMap().listGroupIds());
@@ -121,6 +124,10 @@ public final class NodeCoordinator implements PeerTransport.Handler {
     return directory.isDataLossAccepted() || !recoveringPeerNames.isEmpty();
   }
 
+  private boolean areIncarnationsSaved() {
+    return membershipWriter.areIncarnationsSaved();
+  }
+
   public DiskSpace getDiskSpace() {
     return diskSpace;
   }
@@ -137,12 +144,14 @@ public final class NodeCoordinator implements PeerTransport.Handler {
   private void updateGroupDisk(ReplicaStatus replica) {
     List<DiskStatus> peers =
         transport.listStatuses().stream()
-            .filter(peer -> peer.findReplica(replica.groupId()) != null)
+            .filter(
+                peer ->
+                    replica.configuration().voters().contains(peer.getReplicaId())
+                        && peer.findReplica(replica.groupId()) != null)
             .map(NodeStatus::disk)
             .filter(Objects::nonNull)
             .toList();
-    // The voters are not reported during a configuration change.
-    int voterCount = Math.max(replica.voters().size(), peers.size() + 1);
+    int voterCount = replica.configuration().voters().size();
     groupDisks.put(replica.groupId(), getLocalDisk().limitToMajority(peers, voterCount));
   }
 
@@ -178,7 +187,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
         supervisors);
   }
 
-  /** Returns whether every replica of this node is up to date. Thread-safe. */
+  /** Returns whether this node is a member, and all its replicas are up to date. Thread-safe. */
   public boolean isReady() {
     return isReady;
   }
@@ -224,7 +233,8 @@ public final class NodeCoordinator implements PeerTransport.Handler {
         getLocalDisk(),
         directory.isDataLossAccepted(),
         incarnations.getLocalNumber(),
-        incarnations.listIncarnations(transport::findStatus));
+        incarnations.listIncarnations(transport::findStatus),
+        directory.getDirectoryId());
   }
 
   @Override
@@ -232,9 +242,17 @@ public final class NodeCoordinator implements PeerTransport.Handler {
     if (!admission.admitPeer(status, isReady) || directory.getLostNames().contains(status.name())) {
       return false;
     }
+    if (stopIfReplaced(status) || isReplaced(status)) {
+      return false;
+    }
+    Map<String, Long> previousNumbers = incarnations.getLatestNumbers();
     incarnations.mergeStatus(status, loop.getNanoTime());
     if (!incarnations.isSuperseded() || suspendReplicas()) {
       incarnations.claimName(loop.getNanoTime(), loop.getTimeMillis(), this::listReplicaNames);
+    }
+    if (!incarnations.getLatestNumbers().equals(previousNumbers)) {
+      membershipWriter.saveIncarnations(incarnations.getLatestNumbers());
+      transport.broadcastStatus();
     }
     if (!incarnations.isLatest(status)) {
       return false;
@@ -251,6 +269,31 @@ public final class NodeCoordinator implements PeerTransport.Handler {
     }
     membership.setAddress(status.name(), status.address());
     membership.mergeMembers(status.members());
+    return true;
+  }
+
+  /** Keeps a replaced process from taking the name, and the connections, of its replacement. */
+  private boolean isReplaced(NodeStatus peer) {
+    return peer.hasJoined()
+        && supervisors.values().stream()
+            .map(ReplicaSupervisor::getReplica)
+            .anyMatch(
+                replica ->
+                    replica != null && replica.getStatus().hasReplacedVoter(peer.getReplicaId()));
+  }
+
+  /** Ends this node if a replica in {@code status} has another voter in its place. */
+  private boolean stopIfReplaced(NodeStatus status) {
+    ReplicaId localId = new ReplicaId(config.name(), directory.getDirectoryId());
+    if (!membershipWriter.hasJoined()
+        || status.replicas().stream().noneMatch(replica -> replica.hasReplacedVoter(localId))) {
+      return false;
+    }
+    fatalErrorHandler.accept(
+        new IOException(
+            ("Store node %s was replaced by one with another data directory, so %s can never be used again."
+                    + " Disable the node on this machine. If the replacement is lost, start this one with an empty directory")
+                .formatted(config.name(), config.dataDirectory())));
     return true;
   }
 
@@ -330,6 +373,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
     diskSpace.startMeasurement();
     reachability = measureReachability();
     NodeStatus status = getLocalStatus();
+    stopIfReplaced(status);
     status.replicas().forEach(this::updateGroupDisk);
     boolean isLossRecorded = checkLossRecorded(status);
     if (isLossRecorded) {
@@ -345,6 +389,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
       announceAddresses(reportedAddress, peerAddresses);
     } else if (membershipWriter.hasJoined()) {
       updatePlacement();
+      reconciler.updateOutages(placedMembers);
       announceAddresses(config.getAddress(), peerAddresses);
       supervisors
           .values()
@@ -352,11 +397,12 @@ public final class NodeCoordinator implements PeerTransport.Handler {
               supervisor -> reconciler.maintainReplica(supervisor, status, peerAddresses.keySet()));
       boolean wasReady = isReady;
       isReady =
-          supervisors.values().stream()
-              .allMatch(
-                  supervisor ->
-                      !supervisor.isAssigned()
-                          || status.hasCurrentReplica(supervisor.getGroupId()));
+          !membership.isRemoved(config.name())
+              && supervisors.values().stream()
+                  .allMatch(
+                      supervisor ->
+                          !supervisor.isAssigned()
+                              || status.hasReadyReplica(supervisor.getGroupId()));
       if (isReady && !wasReady) {
         context.blockingExecutor().execute(this::markCorruptCopiesRecovered);
       }

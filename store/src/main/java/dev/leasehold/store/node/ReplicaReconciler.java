@@ -2,9 +2,11 @@ package dev.leasehold.store.node;
 
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.store.peer.DiskStatus;
+import dev.leasehold.store.peer.GroupConfiguration;
 import dev.leasehold.store.peer.PeerMessage.NodeStatus;
 import dev.leasehold.store.peer.PeerTransport;
 import dev.leasehold.store.peer.ReplicaStatus;
+import dev.leasehold.store.peer.StoreMember;
 import dev.leasehold.store.replication.Replica;
 import dev.leasehold.store.replication.ReplicaLeadership;
 import dev.leasehold.transport.netty.NettyEventLoop;
@@ -14,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,6 +47,9 @@ final class ReplicaReconciler {
   /** The control group moves first, which interrupts no turn and may spare the shards a move. */
   private static final int CONTROL_CONFIRMATION_ROUNDS = 3;
 
+  /** A node that has been down this long is not just restarting. */
+  private static final long LOST_NODE_NANOS = TimeUnit.SECONDS.toNanos(20);
+
   private final String nodeName;
   private final PeerTransport transport;
   private final NettyEventLoop loop;
@@ -51,6 +57,9 @@ final class ReplicaReconciler {
 
   /** For each group with a reason for a transfer, the rounds until that is confirmed. */
   private final Map<Integer, Integer> remainingRounds = new HashMap<>();
+
+  /** The time at which each peer that is down was first missed. */
+  private final Map<String, Long> outageStartNanos = new HashMap<>();
 
   private long refuseLeadershipUntilNanos = System.nanoTime();
   private long handedOverSinceNanos = System.nanoTime();
@@ -89,6 +98,16 @@ final class ReplicaReconciler {
     return !isDraining && loop.getNanoTime() - refuseLeadershipUntilNanos >= 0;
   }
 
+  void updateOutages(List<StoreMember> members) {
+    for (StoreMember member : members) {
+      if (member.name().equals(nodeName) || transport.findStatus(member.name()) != null) {
+        outageStartNanos.remove(member.name());
+      } else {
+        outageStartNanos.putIfAbsent(member.name(), loop.getNanoTime());
+      }
+    }
+  }
+
   void maintainReplica(ReplicaSupervisor supervisor, NodeStatus localNode, Set<String> peerNames) {
     int groupId = supervisor.getGroupId();
     boolean isTarget = placement.getReplicaNames(groupId).contains(nodeName);
@@ -104,8 +123,11 @@ final class ReplicaReconciler {
     LeaderPolicy policy =
         new LeaderPolicy(
             groupId,
-            Stream.concat(Stream.of(localNode), transport.listStatuses().stream())
-                .filter(node -> node.findReplica(groupId) != null)
+            listNodes(localNode).stream()
+                .filter(
+                    node ->
+                        node.findReplica(groupId) != null
+                            && status.configuration().voters().contains(node.getReplicaId()))
                 .toList());
     replica.getLeadership().setCandidateRanking(policy.rankNodes());
     if (status.isLeader()) {
@@ -117,11 +139,15 @@ final class ReplicaReconciler {
       ReplicaStatus leader = transport.findLeader(groupId);
       if (leader != null
           && leader.term() >= status.term()
-          && !leader.voters().isEmpty()
-          && !leader.voters().contains(nodeName)) {
+          && leader.isStableLeader()
+          && !leader.configuration().includesNode(nodeName)) {
         supervisor.deleteReplica();
       }
     }
+  }
+
+  private List<NodeStatus> listNodes(NodeStatus localNode) {
+    return Stream.concat(Stream.of(localNode), transport.listStatuses().stream()).toList();
   }
 
   void updateDrainState(List<ReplicaStatus> replicas) {
@@ -149,7 +175,7 @@ final class ReplicaReconciler {
     return remainingPeers.isEmpty()
         || (!local.isLeader()
             && transport.findLeader(groupId) != null
-            && remainingPeers.stream().allMatch(peer -> peer.hasCurrentReplica(groupId)));
+            && remainingPeers.stream().allMatch(peer -> peer.hasReadyReplica(groupId)));
   }
 
   private void rebalanceGroup(
@@ -167,10 +193,15 @@ final class ReplicaReconciler {
       return;
     }
     LeaderPolicy.Transfer transfer = policy.chooseTransfer(localNode, leader.findSuccessors());
-    // A transfer would make a new voter's copy start again, which balance does not justify.
-    boolean isChangingVoters = status.voters().isEmpty();
-    if (transfer == null
-        || (isChangingVoters && transfer.reason() == LeaderPolicy.Reason.BALANCE)) {
+    // A transfer would make a learner's copy start again, which balance does not justify.
+    boolean isAddingVoter =
+        status.isChangingConfiguration()
+            || status.configuration().learners().stream()
+                .anyMatch(
+                    learner ->
+                        transport.isReachable(learner.nodeName())
+                            && !transport.hasCurrentReplica(learner.nodeName(), groupId));
+    if (transfer == null || (isAddingVoter && transfer.reason() == LeaderPolicy.Reason.BALANCE)) {
       remainingRounds.remove(groupId);
     } else if (isTransferAllowed(status)) {
       if (confirmTransfer(groupId)) {
@@ -187,27 +218,45 @@ final class ReplicaReconciler {
       }
       return;
     }
-    if (isChangingVoters) {
+    if (status.isChangingConfiguration()) {
       return;
     }
-    switch (RebalancingStep.chooseStep(
-        nodeName,
-        status.voters(),
+    GroupConfiguration next =
+        createPlanner(localNode, status).planConfiguration(status.configuration());
+    if (!next.voters().contains(localNode.getReplicaId())) {
+      if (isTransferAllowed(status) && !leader.findSuccessors().isEmpty()) {
+        startTransfer(leader, status, null);
+      }
+    } else if (!next.equals(status.configuration())) {
+      leader.changeConfiguration(next);
+    }
+  }
+
+  private ConfigurationPlanner createPlanner(NodeStatus localNode, ReplicaStatus status) {
+    int groupId = status.groupId();
+    List<NodeStatus> nodes =
+        listNodes(localNode).stream()
+            .filter(
+                node ->
+                    node.hasJoined()
+                        && (node.name().equals(nodeName) || transport.isReachable(node.name())))
+            .toList();
+    return new ConfigurationPlanner(
+        localNode.getReplicaId(),
         placement.chooseTargetNames(
             groupId,
-            status.voters(),
+            status.configuration().listVoterNames(),
             name -> name.equals(nodeName) || transport.findStatus(name) != null,
             name -> hasSpace(name, groupId)),
-        transport::isReachable,
-        name -> transport.hasCurrentReplica(name, groupId))) {
-      case RebalancingStep.None _ -> {}
-      case RebalancingStep.ChangeVoters change -> leader.changeVoters(change.voters());
-      case RebalancingStep.TransferLeadership _ -> {
-        if (isTransferAllowed(status) && !leader.findSuccessors().isEmpty()) {
-          startTransfer(leader, status, null);
-        }
-      }
-    }
+        nodes.stream().collect(Collectors.toMap(NodeStatus::name, NodeStatus::getReplicaId)),
+        nodes.stream()
+            .filter(node -> node.hasCurrentReplica(groupId))
+            .map(NodeStatus::getReplicaId)
+            .collect(Collectors.toSet()),
+        outageStartNanos.entrySet().stream()
+            .filter(outage -> loop.getNanoTime() - outage.getValue() > LOST_NODE_NANOS)
+            .map(Map.Entry::getKey)
+            .collect(Collectors.toSet()));
   }
 
   /** Returns false for a peer that needs a copy of the group and is low on disk space. */

@@ -17,6 +17,7 @@ import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,7 +41,7 @@ final class ReplicaSupervisor {
   private volatile @Nullable Replica replica;
 
   /** Answers recovery queries while a replica with intact files waits for its restart. */
-  private volatile @Nullable Message stoppedReport;
+  private volatile @Nullable Supplier<Message> stoppedReport;
 
   /** The open, close or delete operation that runs in the background. */
   private volatile CompletableFuture<?> operation = CompletableFuture.completedFuture(null);
@@ -98,18 +99,18 @@ final class ReplicaSupervisor {
 
   void handleRequest(Message request, Consumer<Message> responder) {
     if (request instanceof AppendEntriesRequest || request instanceof RequestVoteRequest) {
-      // The sender counts this node as a voter or is adding it, whatever the local placement says.
+      // The sender counts this node as a voter or a learner, whatever the local placement says.
       isAssigned = true;
       lastRequestNanos = System.nanoTime();
     }
-    Message report = stoppedReport;
+    Supplier<Message> report = stoppedReport;
     Replica current = replica;
     if (current != null) {
       current.handleRequest(request, responder);
     } else if (report != null && Replica.isRecoveryQuery(request)) {
-      responder.accept(report);
+      responder.accept(report.get());
     } else if (!isAssigned && Replica.isRecoveryQuery(request)) {
-      responder.accept(Replica.createEmptyReport());
+      responder.accept(Replica.createEmptyReport(context));
     } else {
       responder.accept(PeerTransport.createError(RaftError.EAGAIN, "The replica is not open"));
     }

@@ -26,6 +26,7 @@ public sealed interface PeerMessage {
    * @param isDataLossAccepted true from {@code node recover} until the sender has recovered
    * @param incarnation the number of the sending process, or 0 while it may not use {@code name}
    * @param incarnations the latest process of each node, including the sender
+   * @param directoryId see {@link ReplicaId}; final once {@code hasJoined} is true
    */
   @Tag(0)
   record NodeStatus(
@@ -43,7 +44,8 @@ public sealed interface PeerMessage {
       @Added @Nullable DiskStatus disk,
       @Added boolean isDataLossAccepted,
       @Added long incarnation,
-      @Added List<Incarnation> incarnations)
+      @Added List<Incarnation> incarnations,
+      @Added long directoryId)
       implements PeerMessage {
     /** Creates a status of a node's first incarnation that says nothing about the disk. */
     public NodeStatus(
@@ -73,7 +75,12 @@ public sealed interface PeerMessage {
           null,
           false,
           1,
-          List.of());
+          List.of(),
+          0);
+    }
+
+    public ReplicaId getReplicaId() {
+      return new ReplicaId(name, directoryId);
     }
 
     public @Nullable ReplicaStatus findReplica(int groupId) {
@@ -88,6 +95,14 @@ public sealed interface PeerMessage {
     public boolean hasCurrentReplica(int groupId) {
       ReplicaStatus replica = findReplica(groupId);
       return replica != null && replica.isCurrent();
+    }
+
+    /** Returns whether the replica is up to date, and has replaced its node's previous voter. */
+    public boolean hasReadyReplica(int groupId) {
+      ReplicaStatus replica = findReplica(groupId);
+      return replica != null
+          && replica.isCurrent()
+          && replica.configuration().streamAllVoters().noneMatch(getReplicaId()::conflictsWith);
     }
   }
 

@@ -50,6 +50,8 @@ public final class PeerTransport {
   /** The connections on which a status has been accepted. */
   private final Set<PeerConnection> acceptedConnections = new HashSet<>();
 
+  private final Set<Connection> openConnections = new HashSet<>();
+
   /** Kept while a peer is down, so that its clock still outvotes a wrong one. */
   private final Map<String, ClockReading> clockReadings = new ConcurrentHashMap<>();
 
@@ -199,6 +201,12 @@ public final class PeerTransport {
         });
   }
 
+  /** Sends the local status on every connection, ahead of all later requests and responses. */
+  public void broadcastStatus() {
+    byte[] status = PeerMessage.CODEC.encode(handler.getLocalStatus());
+    List.copyOf(openConnections).forEach(connection -> connection.send(status));
+  }
+
   /**
    * Sends {@code request}. {@code callback} gets the response or an {@link ErrorResponse}, never
    * from within this call. Thread-safe; requests of one {@link TrafficClass} arrive in the order of
@@ -247,6 +255,7 @@ public final class PeerTransport {
     @Override
     public void onOpened(Connection connection) {
       this.connection = connection;
+      openConnections.add(connection);
       localIdentity = handler.getLocalStatus();
       connection.send(PeerMessage.CODEC.encode(localIdentity));
     }
@@ -318,6 +327,7 @@ public final class PeerTransport {
 
     @Override
     public void onClosed() {
+      openConnections.remove(connection);
       acceptedConnections.remove(this);
       outboundConnections.values().remove(this);
       statuses.values().removeIf(received -> received.source().equals(this));

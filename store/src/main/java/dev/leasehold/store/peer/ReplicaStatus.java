@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lagMillis it has stored and applied the entries that were committed this long ago
  * @param hasResigned whether it recently gave up leadership and should not be offered it
- * @param voters the names of the group's voters; only a leader with no configuration change in
- *     progress reports them
+ * @param configuration the latest one that the replica knows, which may be uncommitted
+ * @param isChangingConfiguration whether it leads, and has a configuration change in progress
  */
 public record ReplicaStatus(
     int groupId,
@@ -20,8 +20,22 @@ public record ReplicaStatus(
     long lagMillis,
     boolean hasResigned,
     long lastIndex,
-    List<String> voters) {
+    GroupConfiguration configuration,
+    boolean isChangingConfiguration) {
   private static final long MAX_CURRENT_LAG_MILLIS = 1_500;
+
+  /** Returns whether this is a leader whose {@link #configuration} is not being changed. */
+  public boolean isStableLeader() {
+    return isLeader && !isChangingConfiguration;
+  }
+
+  /** Returns whether the group has replaced the voter {@code id} by a later data directory. */
+  public boolean hasReplacedVoter(ReplicaId id) {
+    return !isChangingConfiguration
+        && configuration.oldVoters().isEmpty()
+        && configuration.voters().stream()
+            .anyMatch(voter -> voter.conflictsWith(id) && voter.directoryId() > id.directoryId());
+  }
 
   public boolean isCurrent() {
     return lagMillis < MAX_CURRENT_LAG_MILLIS;

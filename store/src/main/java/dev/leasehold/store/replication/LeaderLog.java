@@ -47,6 +47,7 @@ final class LeaderLog implements ReplicatedLog {
 
   private long confirmedCount;
   private boolean isConfirming;
+  private boolean isChangingConfiguration;
   private volatile long confirmationRetryNanos = System.nanoTime();
 
   // Shared with the compressor, and guarded by this.
@@ -117,6 +118,11 @@ final class LeaderLog implements ReplicatedLog {
             ByteBuffer.wrap(EntryCompression.compressEntry(entry)), new Proposal(entry), term));
   }
 
+  /** Call it before JRaft is asked for a change, and after that has ended. */
+  void setChangingConfiguration(boolean isChanging) {
+    isChangingConfiguration = isChanging;
+  }
+
   /** Appends an entry that the state machine does not see. */
   void proposeEmptyEntry() {
     submitTask(new Task(ByteBuffer.allocate(0), null, term));
@@ -157,6 +163,20 @@ final class LeaderLog implements ReplicatedLog {
     }
     confirmationRetryNanos = System.nanoTime() + CONFIRMATION_TIMEOUT_NANOS;
     long coveredCount = confirmedCount + confirmationCallbacks.size();
+    if (isChangingConfiguration) {
+      // In a joint configuration, JRaft 1.4.1 asks only the new voters for a ReadIndex, although a
+      // majority of the old ones may have elected another leader. A commit needs both.
+      submitTask(
+          new Task(
+              ByteBuffer.allocate(0),
+              status -> {
+                if (status.isOk()) {
+                  executor.execute(() -> completeConfirmation(coveredCount));
+                }
+              },
+              term));
+      return;
+    }
     ReadIndexRequest request =
         ReadIndexRequest.newBuilder()
             .setGroupId(node.getGroupId())

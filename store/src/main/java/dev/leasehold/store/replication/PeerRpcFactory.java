@@ -13,6 +13,7 @@ import com.alipay.sofa.jraft.rpc.RpcServer;
 import com.alipay.sofa.jraft.util.Endpoint;
 import com.alipay.sofa.jraft.util.SPI;
 import com.google.protobuf.Message;
+import dev.leasehold.store.peer.ReplicaId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,7 +57,9 @@ public final class PeerRpcFactory implements RaftRpcFactory {
         long timeoutMillis) {
       requireNonNull(localEndpoint)
           .sendRequest(
-              peer.getIp(), (Message) request, response -> callback.complete(response, null));
+              ReplicaId.parse(peer.getIp()).nodeName(),
+              (Message) request,
+              response -> callback.complete(response, null));
     }
 
     @Override

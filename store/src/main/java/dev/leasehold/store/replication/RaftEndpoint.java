@@ -37,6 +37,9 @@ final class RaftEndpoint {
   private static final ErrorResponse FAILED_LOG =
       PeerTransport.createError(RaftError.EIO, "The replica cannot write its log");
 
+  private static final ErrorResponse OTHER_DIRECTORY =
+      PeerTransport.createError(RaftError.ENOENT, "The store node has another data directory");
+
   private final int groupId;
   private final ReplicaContext context;
   private final NodeImpl node;
@@ -111,6 +114,10 @@ final class RaftEndpoint {
   }
 
   void handleRequest(Message request, Consumer<Message> responder) {
+    if (!isAddressedToThisReplica(request)) {
+      responder.accept(OTHER_DIRECTORY);
+      return;
+    }
     switch (request) {
       case AppendEntriesRequest append -> handleAppend(append, responder);
       case PingRequest _ -> responder.accept(elections.handleProbe());
@@ -135,6 +142,19 @@ final class RaftEndpoint {
                           responder, done -> FileService.getInstance().handleGetFile(file, done)));
       default -> responder.accept(PeerTransport.createError(RaftError.EINVAL, "Not a request"));
     }
+  }
+
+  /** The sender would count the response for the voter that it has addressed. */
+  private boolean isAddressedToThisReplica(Message request) {
+    String peerId =
+        switch (request) {
+          case AppendEntriesRequest append -> append.getPeerId();
+          case RequestVoteRequest vote -> vote.getPeerId();
+          case TimeoutNowRequest timeout -> timeout.getPeerId();
+          case InstallSnapshotRequest install -> install.getPeerId();
+          default -> null;
+        };
+    return peerId == null || PeerIds.parsePeerId(peerId).equals(context.getLocalId());
   }
 
   private void handleAppend(AppendEntriesRequest request, Consumer<Message> responder) {

@@ -73,7 +73,9 @@ final class RaftLogStorage implements LogStorage {
           .getConfigurationManager()
           .add(
               new ConfigurationEntry(
-                  entry.getId().copy(), new Configuration(entry.getPeers()), oldVoters));
+                  entry.getId().copy(),
+                  new Configuration(entry.getPeers(), entry.getLearners()),
+                  oldVoters));
     }
     return true;
   }

@@ -10,6 +10,7 @@ import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import com.alipay.sofa.jraft.util.concurrent.DefaultFixedThreadsExecutorGroup;
 import com.alipay.sofa.jraft.util.concurrent.DefaultSingleThreadExecutor;
 import com.alipay.sofa.jraft.util.concurrent.SingleThreadExecutor;
+import dev.leasehold.store.peer.ReplicaId;
 import java.util.List;
 
 /** JRaft's settings. {@link Elections} replaces its election and vote timeouts. */
@@ -31,11 +32,11 @@ final class RaftNodeOptions extends NodeOptions {
       RaftStateMachine stateMachine,
       RaftEndpoint endpoint,
       Elections elections,
-      List<String> voters) {
+      List<ReplicaId> voters) {
     this.endpoint = endpoint;
     this.elections = elections;
     setFsm(stateMachine);
-    setInitialConf(PeerIds.toConfiguration(voters));
+    setInitialConf(PeerIds.toConfiguration(voters, List.of()));
     setSnapshotUri(files.getSnapshotDirectory().toString());
     setSnapshotIntervalSecs(0);
     setServiceFactory(

@@ -1,6 +1,6 @@
 package dev.leasehold.store.replication;
 
-import dev.leasehold.protocol.codec.Codec;
+import dev.leasehold.store.peer.ReplicaId;
 import java.util.List;
 
 /**
@@ -15,15 +15,16 @@ import java.util.List;
 record RecoveryReport(
     long term,
     LogPosition lastPosition,
-    List<String> voters,
-    List<String> oldVoters,
+    List<ReplicaId> voters,
+    List<ReplicaId> oldVoters,
     LogPosition lostPosition,
     boolean isAuthoritative) {
-  static final Codec<RecoveryReport> CODEC = Codec.of(RecoveryReport.class);
+
   static final RecoveryReport EMPTY =
       new RecoveryReport(0, LogPosition.NONE, List.of(), List.of(), LogPosition.MAX, false);
 
-  RecoveryReport(long term, LogPosition lastPosition, List<String> voters, List<String> oldVoters) {
+  RecoveryReport(
+      long term, LogPosition lastPosition, List<ReplicaId> voters, List<ReplicaId> oldVoters) {
     this(term, lastPosition, voters, oldVoters, LogPosition.NONE, false);
   }
 }

@@ -3,6 +3,7 @@ package dev.leasehold.store.replication;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.State;
 import dev.leasehold.store.peer.PeerMessage.NodeStatus;
+import dev.leasehold.store.peer.ReplicaId;
 import dev.leasehold.store.peer.ReplicaStatus;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,7 +41,7 @@ final class ReplayHandover {
     } else if (nowNanos - waitStartNanos > DELAY_NANOS) {
       leadership
           .findBestSuccessor(peer -> hasWholeLog(peer, lastIndex))
-          .ifPresent(name -> requestElection(name, term));
+          .ifPresent(successor -> requestElection(successor, term));
     }
   }
 
@@ -55,12 +56,12 @@ final class ReplayHandover {
     return replica != null && replica.lastIndex() == lastIndex;
   }
 
-  private void requestElection(String successorName, long term) {
+  private void requestElection(ReplicaId successor, long term) {
     waitStartNanos = System.nanoTime();
     LOGGER.info(
         "Transferring the leadership of group {} to {}, because it has replayed its log first",
         groupId,
-        successorName);
-    leadership.requestElection(successorName, term);
+        successor.nodeName());
+    leadership.requestElection(successor, term);
   }
 }

@@ -7,7 +7,9 @@ import com.alipay.sofa.jraft.error.RaftError;
 import com.google.protobuf.Message;
 import dev.leasehold.store.group.GroupHost;
 import dev.leasehold.store.group.StorageView;
+import dev.leasehold.store.peer.GroupConfiguration;
 import dev.leasehold.store.peer.PeerTransport;
+import dev.leasehold.store.peer.ReplicaId;
 import dev.leasehold.store.peer.ReplicaStatus;
 import dev.leasehold.store.storage.CorruptDataException;
 import java.io.IOException;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,7 +65,7 @@ public final class Replica implements AutoCloseable {
   private volatile boolean isStarted;
 
   private volatile boolean isWritingCheckpoint;
-  private volatile @Nullable Message finalReport;
+  private volatile @Nullable RecoveryReport finalReport;
 
   // Written on the transport's loop.
   private ReplicaRecovery recovery;
@@ -119,7 +122,7 @@ public final class Replica implements AutoCloseable {
     checkpointSchedule = new CheckpointSchedule(context.checkpointLogBytes(), System.nanoTime());
     node =
         new NodeImpl(
-            RaftTaskRouter.registerGroup(groupId, context), PeerIds.toPeerId(context.nodeName()));
+            RaftTaskRouter.registerGroup(groupId, context), PeerIds.toPeerId(context.getLocalId()));
     leadership =
         new ReplicaLeadership(
             context, host, node, executor, files, checkpointer, this::getEndpoint);
@@ -148,8 +151,8 @@ public final class Replica implements AutoCloseable {
   }
 
   /** Returns the answer to a recovery query for a group of which the node stores nothing. */
-  public static Message createEmptyReport() {
-    return ReplicaRecovery.encodeReport(RecoveryReport.EMPTY);
+  public static Message createEmptyReport(ReplicaContext context) {
+    return new RecoveryResponse(context, RecoveryReport.EMPTY).encode();
   }
 
   /** Detects a failed leader and advances the election. Runs on the transport's loop. */
@@ -177,6 +180,13 @@ public final class Replica implements AutoCloseable {
       executor.runUnlessStopped(
           () -> replayHandover.checkReplay(getTerm(), files.log.getLastIndex()));
       hasCaughtUp |= getStatus().isCurrent();
+      if (elections.isLeaderless()
+          && isHalfReplaced(files.getConfiguration())
+          && isHalfReplaced(leadership.getConfiguration())) {
+        executor.reportFailure(
+            new IOException(
+                "Half of the voters have new data directories, which needs a recovery"));
+      }
     }
     if (hasCaughtUp || (recovery.isComplete() && context.transport().findLeader(groupId) != null)) {
       return;
@@ -191,6 +201,20 @@ public final class Replica implements AutoCloseable {
     recovery.queryPeers(peerNames);
   }
 
+  /** The other half has every committed entry, but no quorum for a configuration change. */
+  private boolean isHalfReplaced(GroupConfiguration configuration) {
+    long replacedCount =
+        context.transport().listStatuses().stream()
+            .filter(
+                peer ->
+                    peer.hasJoined()
+                        && configuration.voters().stream()
+                            .anyMatch(peer.getReplicaId()::conflictsWith))
+            .count();
+    return 2 * replacedCount == configuration.voters().size()
+        && configuration.voters().contains(context.getLocalId());
+  }
+
   private void finishRecovery(RecoveryGate gate) {
     RecoveryReport merged = gate.mergeReports();
     if (!gate.listEmptyVoters().isEmpty() && context.transport().findLeader(groupId) == null) {
@@ -201,29 +225,29 @@ public final class Replica implements AutoCloseable {
           gate.listEmptyVoters());
     }
     lostPosition = Collections.min(List.of(lostPosition, merged.lastPosition()));
-    context.blockingExecutor().execute(() -> startUnlessStopped(merged));
+    List<ReplicaId> forcedVoters = gate.listForcedVoters();
+    context.blockingExecutor().execute(() -> startUnlessStopped(merged, forcedVoters));
   }
 
   private ReplicaRecovery createRecovery(Consumer<RecoveryGate> resultConsumer) {
     return new ReplicaRecovery(
         groupId,
         context.transport(),
-        new RecoveryGate(context.nodeName(), initialReport, lostNames),
+        new RecoveryGate(context.getLocalId(), initialReport, lostNames),
         resultConsumer);
   }
 
-  private synchronized void startUnlessStopped(RecoveryReport merged) {
-    executor.runUnlessStopped(() -> startRaft(merged));
+  private synchronized void startUnlessStopped(
+      RecoveryReport merged, List<ReplicaId> forcedVoters) {
+    executor.runUnlessStopped(() -> startRaft(merged, forcedVoters));
   }
 
-  private void startRaft(RecoveryReport merged) {
+  private void startRaft(RecoveryReport merged, List<ReplicaId> forcedVoters) {
     // A vote for itself keeps the replica from voting again in a term that it may have voted in.
     if (!files.votes.setTermAndVotedFor(merged.term(), node.getServerId())) {
       return;
     }
-    List<String> survivors =
-        merged.voters().stream().filter(name -> !lostNames.contains(name)).toList();
-    List<String> onlyThisNode = List.of(context.nodeName());
+    List<ReplicaId> onlyThisNode = List.of(context.getLocalId());
     boolean isBehind = initialReport.lastPosition().compareTo(merged.lastPosition()) < 0;
     if (isBehind
         && (initialReport.voters().equals(onlyThisNode) || merged.voters().equals(onlyThisNode))) {
@@ -239,20 +263,16 @@ public final class Replica implements AutoCloseable {
       executor.reportFailure(new IOException("JRaft failed to start"));
       return;
     }
-    if (!survivors.isEmpty()
-        && (hasLostMajority(merged.voters()) || hasLostMajority(merged.oldVoters()))) {
-      LOGGER.warn(
-          "Group {} lost its majority and continues with {}; acknowledged writes may be lost",
-          groupId,
-          survivors);
-      node.resetPeers(PeerIds.toConfiguration(survivors));
+    if (!forcedVoters.isEmpty()) {
+      if (isDataLossAccepted) {
+        LOGGER.warn(
+            "Group {} lost its majority and continues with {}; acknowledged writes may be lost",
+            groupId,
+            forcedVoters);
+      }
+      node.resetPeers(PeerIds.toConfiguration(forcedVoters, List.of()));
     }
     isStarted = true;
-  }
-
-  private boolean hasLostMajority(List<String> voters) {
-    return !voters.isEmpty()
-        && 2 * voters.stream().filter(lostNames::contains).count() >= voters.size();
   }
 
   /** Handles a peer's request. Runs on the transport's loop. */
@@ -263,7 +283,9 @@ public final class Replica implements AutoCloseable {
           .execute(
               () ->
                   executor.runUnlessStopped(
-                      () -> responder.accept(ReplicaRecovery.encodeReport(createReport()))));
+                      () ->
+                          responder.accept(
+                              new RecoveryResponse(context, createReport()).encode())));
     } else if (isRunning()) {
       endpoint.handleRequest(request, responder);
     } else {
@@ -359,6 +381,7 @@ public final class Replica implements AutoCloseable {
 
   public ReplicaStatus getStatus() {
     boolean isLeader = isRunning() && leadership.isLeading();
+    boolean isChanging = leadership.isChangingConfiguration();
     long lagMillis = isRunning() ? regulator.getLagMillis() : Long.MAX_VALUE;
     return new ReplicaStatus(
         groupId,
@@ -367,7 +390,8 @@ public final class Replica implements AutoCloseable {
         isLeader ? 0 : lagMillis,
         leadership.hasResigned(),
         files.log.getLastIndex(),
-        isLeader && !leadership.isChangingVoters() ? leadership.getVoters() : List.of());
+        isLeader ? leadership.getConfiguration() : files.getConfiguration(),
+        isLeader && isChanging);
   }
 
   /** Returns the error that stopped this replica, if any. */
@@ -376,8 +400,9 @@ public final class Replica implements AutoCloseable {
   }
 
   /** Returns the answer to a recovery query as of {@link #close}, unless the log was unreadable. */
-  public @Nullable Message getFinalReport() {
-    return finalReport;
+  public @Nullable Supplier<Message> getFinalReport() {
+    RecoveryReport report = finalReport;
+    return report == null ? null : () -> new RecoveryResponse(context, report).encode();
   }
 
   private RaftEndpoint getEndpoint() {
@@ -410,7 +435,7 @@ public final class Replica implements AutoCloseable {
     release.join();
     try {
       RecoveryReport report = completeReport(files.createReport(), LogPosition.NONE);
-      finalReport = ReplicaRecovery.encodeReport(report);
+      finalReport = report;
       bound.setPosition(Collections.max(List.of(lostPosition, report.lastPosition())));
     } catch (IOException _) {
       bound.setPosition(LogPosition.MAX);

@@ -8,6 +8,8 @@ import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
 import dev.leasehold.store.group.StorageWriter;
 import dev.leasehold.store.log.LogRecord;
 import dev.leasehold.store.log.SegmentLog;
+import dev.leasehold.store.peer.GroupConfiguration;
+import dev.leasehold.store.peer.ReplicaId;
 import dev.leasehold.store.storage.CorruptDataException;
 import dev.leasehold.store.storage.DatabaseOptions;
 import dev.leasehold.store.storage.DurableFiles;
@@ -87,7 +89,7 @@ public final class ReplicaFiles implements AutoCloseable {
       logStorage = new RaftLogStorage(log, errorHandler);
       String loss = log.describeLoss();
       if (loss != null) {
-        if (createReport().voters().size() == 1) {
+        if (getConfiguration().voters().size() == 1) {
           throw new CorruptDataException(loss);
         }
         LOGGER.warn("{}; they are copied from the other replicas", loss);
@@ -103,7 +105,7 @@ public final class ReplicaFiles implements AutoCloseable {
    */
   public static void seedReplica(
       Path directory,
-      List<String> voters,
+      List<ReplicaId> voters,
       DatabaseOptions options,
       Consumer<StorageWriter> initialState)
       throws IOException {
@@ -111,7 +113,7 @@ public final class ReplicaFiles implements AutoCloseable {
         SnapshotMeta.newBuilder()
             .setLastIncludedTerm(1)
             .setLastIncludedIndex(1)
-            .addAllPeers(voters.stream().map(name -> PeerIds.toPeerId(name).toString()).toList())
+            .addAllPeers(voters.stream().map(voter -> PeerIds.toPeerId(voter).toString()).toList())
             .build();
     SnapshotWriter writer = Snapshots.openStorage(directory.resolve(SNAPSHOT_DIRECTORY)).create();
     if (writer == null) {
@@ -221,33 +223,45 @@ public final class ReplicaFiles implements AutoCloseable {
   RecoveryReport createReport() throws IOException {
     // The log is read first because entries leave it only after a snapshot has covered them.
     LogRecord lastRecord = log.readLastRecord();
-    LogEntry configuration = logStorage.findLastConfiguration();
-    SnapshotMeta metadata = Objects.requireNonNullElse(snapshot, SnapshotMeta.getDefaultInstance());
-    LogPosition position =
-        new LogPosition(metadata.getLastIncludedTerm(), metadata.getLastIncludedIndex());
-    boolean usesLogVoters =
-        configuration != null
-            && new LogPosition(configuration.getId().getTerm(), configuration.getId().getIndex())
-                    .compareTo(position)
-                > 0;
+    GroupConfiguration configuration = getConfiguration();
+    LogPosition position = getPosition(getSnapshotOrDefault());
     if (lastRecord != null) {
       position =
           Collections.max(
               List.of(position, new LogPosition(lastRecord.term(), lastRecord.index())));
     }
-    long term = Math.max(votes.getTerm(), position.term());
-    if (configuration != null && usesLogVoters) {
-      return new RecoveryReport(
-          term,
-          position,
-          PeerIds.toNames(configuration.getPeers()),
-          PeerIds.toNames(configuration.getOldPeers()));
-    }
     return new RecoveryReport(
-        term,
+        Math.max(votes.getTerm(), position.term()),
         position,
-        metadata.getPeersList().stream().map(PeerIds::parseName).toList(),
-        metadata.getOldPeersList().stream().map(PeerIds::parseName).toList());
+        configuration.voters(),
+        configuration.oldVoters());
+  }
+
+  /** Returns the latest stored configuration. Thread-safe. */
+  GroupConfiguration getConfiguration() {
+    LogEntry entry = logStorage.findLastConfiguration();
+    SnapshotMeta metadata = getSnapshotOrDefault();
+    if (entry != null
+        && new LogPosition(entry.getId().getTerm(), entry.getId().getIndex())
+                .compareTo(getPosition(metadata))
+            > 0) {
+      return new GroupConfiguration(
+          PeerIds.toReplicaIds(entry.getPeers()),
+          PeerIds.toReplicaIds(entry.getOldPeers()),
+          PeerIds.toReplicaIds(entry.getLearners()));
+    }
+    return new GroupConfiguration(
+        metadata.getPeersList().stream().map(PeerIds::parsePeerId).toList(),
+        metadata.getOldPeersList().stream().map(PeerIds::parsePeerId).toList(),
+        metadata.getLearnersList().stream().map(PeerIds::parsePeerId).toList());
+  }
+
+  private SnapshotMeta getSnapshotOrDefault() {
+    return Objects.requireNonNullElse(snapshot, SnapshotMeta.getDefaultInstance());
+  }
+
+  private static LogPosition getPosition(SnapshotMeta metadata) {
+    return new LogPosition(metadata.getLastIncludedTerm(), metadata.getLastIncludedIndex());
   }
 
   @Override

@@ -1,12 +1,15 @@
 package dev.leasehold.store.replication;
 
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.core.NodeImpl;
-import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import dev.leasehold.store.group.GroupHost;
 import dev.leasehold.store.group.StoreTime;
+import dev.leasehold.store.peer.GroupConfiguration;
 import dev.leasehold.store.peer.PeerMessage;
+import dev.leasehold.store.peer.ReplicaId;
 import dev.leasehold.store.peer.ReplicaStatus;
 import dev.leasehold.store.peer.StoreMember;
 import java.nio.ByteBuffer;
@@ -16,21 +19,22 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Starts, ends and transfers one replica's periods of leadership, and changes the group's voters.
- * Public methods are thread-safe.
+ * Starts, ends and transfers one replica's periods of leadership, and changes the group's
+ * configuration. Public methods are thread-safe.
  */
 public final class ReplicaLeadership {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaLeadership.class);
   private static final long RESIGNATION_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final long CATCH_UP_CHECK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** A leader reports no voters during a change, and commands and peers poll for them. */
-  private static final long VOTER_CHANGE_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+  /** Commands and peers poll for a leader that has no change in progress. */
+  private static final long CHANGE_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** A leader holds an entry's commands, its encoding and its compressed form. */
   private static final int LEADER_COPY_COUNT = 3;
@@ -48,8 +52,8 @@ public final class ReplicaLeadership {
   private final NodeImpl node;
   private final Supplier<RaftEndpoint> endpoint;
   private final int groupId;
-  private volatile boolean isChangingVoters;
-  private volatile long nextVoterChangeNanos = System.nanoTime();
+  private volatile boolean isChangingConfiguration;
+  private volatile long nextChangeNanos = System.nanoTime();
   private volatile List<String> candidateRanking = List.of();
   private volatile long resignedUntilNanos = System.nanoTime();
 
@@ -106,16 +110,18 @@ public final class ReplicaLeadership {
 
   /** Returns the other voters that can take over now. Call it on a leader only. */
   public List<PeerMessage.NodeStatus> findSuccessors() {
-    List<String> voters = getVoters();
+    List<ReplicaId> voters = getConfiguration().voters();
     return context.transport().listStatuses().stream()
-        .filter(status -> voters.contains(status.name()) && canLead(status))
+        .filter(status -> voters.contains(status.getReplicaId()) && canLead(status))
         .toList();
   }
 
-  Optional<String> findBestSuccessor(Predicate<PeerMessage.NodeStatus> filter) {
-    List<String> names =
-        findSuccessors().stream().filter(filter).map(PeerMessage.NodeStatus::name).toList();
-    return candidateRanking.stream().filter(names::contains).findFirst();
+  Optional<ReplicaId> findBestSuccessor(Predicate<PeerMessage.NodeStatus> filter) {
+    List<PeerMessage.NodeStatus> successors = findSuccessors().stream().filter(filter).toList();
+    return candidateRanking.stream()
+        .flatMap(name -> successors.stream().filter(peer -> peer.name().equals(name)))
+        .map(PeerMessage.NodeStatus::getReplicaId)
+        .findFirst();
   }
 
   private boolean canLead(PeerMessage.NodeStatus status) {
@@ -135,29 +141,51 @@ public final class ReplicaLeadership {
   }
 
   /**
-   * Starts a configuration change on a leader. A new voter first catches up. A failure or a
-   * transfer of leadership before that leaves the voters unchanged. Does nothing for {@link
-   * #VOTER_CHANGE_RETRY_NANOS} after a failure.
+   * Starts a configuration change on a leader. A new voter must be up to date: JRaft waits only
+   * until it is within 1,000 entries, and gives up after 1 s of silence. Does nothing for {@link
+   * #CHANGE_RETRY_NANOS} after a failure.
    */
-  public void changeVoters(List<String> voters) {
-    if (System.nanoTime() - nextVoterChangeNanos < 0) {
+  public void changeConfiguration(GroupConfiguration configuration) {
+    if (System.nanoTime() - nextChangeNanos < 0) {
       return;
     }
-    isChangingVoters = true;
-    context
-        .blockingExecutor()
-        .execute(
-            () ->
-                node.changePeers(
-                    PeerIds.toConfiguration(voters),
-                    status -> {
-                      LOGGER.info(
-                          "Changing the voters of group {} to {}: {}", groupId, voters, status);
-                      if (!status.isOk()) {
-                        nextVoterChangeNanos = System.nanoTime() + VOTER_CHANGE_RETRY_NANOS;
-                      }
-                      isChangingVoters = false;
-                    }));
+    isChangingConfiguration = true;
+    executor.execute(
+        () -> {
+          LeaderLog log = leaderLog;
+          if (log == null) {
+            isChangingConfiguration = false;
+            return;
+          }
+          log.setChangingConfiguration(true);
+          context.blockingExecutor().execute(() -> requestChange(log, configuration));
+        });
+  }
+
+  private void requestChange(LeaderLog log, GroupConfiguration configuration) {
+    if (log.getTerm() != files.votes.getTerm()) {
+      isChangingConfiguration = false;
+      return;
+    }
+    node.changePeers(
+        PeerIds.toConfiguration(configuration.voters(), configuration.learners()),
+        status -> finishChange(log, configuration, status));
+    // JRaft notices that a new voter has caught up only in a response to entries.
+    log.proposeEmptyEntry();
+  }
+
+  private void finishChange(LeaderLog log, GroupConfiguration configuration, Status status) {
+    LOGGER.info(
+        "Changing group {} to the voters {} and the learners {}: {}",
+        groupId,
+        configuration.voters(),
+        configuration.learners(),
+        status);
+    if (!status.isOk()) {
+      nextChangeNanos = System.nanoTime() + CHANGE_RETRY_NANOS;
+    }
+    executor.execute(() -> log.setChangingConfiguration(false));
+    isChangingConfiguration = false;
   }
 
   boolean isLeading() {
@@ -169,8 +197,8 @@ public final class ReplicaLeadership {
     return System.nanoTime() - resignedUntilNanos < 0;
   }
 
-  boolean isChangingVoters() {
-    return isChangingVoters;
+  boolean isChangingConfiguration() {
+    return isChangingConfiguration;
   }
 
   /** Runs on the group's loop. */
@@ -180,11 +208,10 @@ public final class ReplicaLeadership {
     if (log != null) {
       log.retryPendingWork();
     }
-    if (log == null || !isChangingVoters) {
+    if (log == null || !isChangingConfiguration) {
       catchUpCheckNanos = nowNanos;
     } else if (nowNanos - catchUpCheckNanos > CATCH_UP_CHECK_NANOS) {
-      // JRaft 1.4.1 notices that a new voter has caught up only in a response to entries, and
-      // misses one that arrives between two of its waits.
+      // JRaft 1.4.1 misses a new voter's response that arrives between two of its waits.
       catchUpCheckNanos = nowNanos;
       log.proposeEmptyEntry();
     }
@@ -226,10 +253,10 @@ public final class ReplicaLeadership {
   }
 
   StoreTime getStoreTime() {
-    List<PeerId> voters = node.getCurrentConf().getPeers();
+    List<String> voters = getConfiguration().listVoterNames();
     long[] times = new long[voters.size()];
     for (int index = 0; index < times.length; index++) {
-      String name = voters.get(index).getIp();
+      String name = voters.get(index);
       times[index] =
           name.equals(context.nodeName())
               ? host.getLoop().getTimeMillis()
@@ -239,21 +266,31 @@ public final class ReplicaLeadership {
   }
 
   long getMaxEntryBytes() {
-    List<String> voters = getVoters();
-    // A stopped voter counts too, because it must take the entries that are written in its absence.
+    GroupConfiguration configuration = getConfiguration();
+    List<String> names =
+        Stream.concat(configuration.voters().stream(), configuration.learners().stream())
+            .map(ReplicaId::nodeName)
+            .distinct()
+            .toList();
+    // A stopped replica counts too, because it must take the entries that are written in its
+    // absence.
     long heapBytes =
         Math.min(
             Runtime.getRuntime().maxMemory(),
-            StoreMember.getMinHeapBytes(context.members().get(), voters));
+            StoreMember.getMinHeapBytes(context.members().get(), names));
     // A smaller group can grow, and needs the same reserve for its checkpoints.
     int copyCount =
         LEADER_COPY_COUNT
-            + COPIES_PER_FOLLOWER * (Math.max(StoreMember.MIN_REPLICA_COUNT, voters.size()) - 1);
+            + COPIES_PER_FOLLOWER * (Math.max(StoreMember.MIN_REPLICA_COUNT, names.size()) - 1);
     return heapBytes / 100 * ENTRY_HEAP_PERCENT / copyCount;
   }
 
-  List<String> getVoters() {
-    return PeerIds.toNames(node.getCurrentConf().getPeers());
+  /** Returns JRaft's configuration, or the new half of a joint one. */
+  GroupConfiguration getConfiguration() {
+    Configuration configuration = node.getCurrentConf();
+    return new GroupConfiguration(
+        PeerIds.toReplicaIds(configuration.getPeers()),
+        PeerIds.toReplicaIds(configuration.getLearners()));
   }
 
   private void resumeLeading(long term) {
@@ -262,16 +299,16 @@ public final class ReplicaLeadership {
     }
   }
 
-  /** Asks {@code successorName} to end {@code term} with an election, which is always safe. */
-  void requestElection(String successorName, long term) {
+  /** Asks {@code successor} to end {@code term} with an election, which is always safe. */
+  void requestElection(ReplicaId successor, long term) {
     endpoint
         .get()
         .sendRequest(
-            successorName,
+            successor.nodeName(),
             TimeoutNowRequest.newBuilder()
                 .setGroupId(node.getGroupId())
                 .setServerId(node.getServerId().toString())
-                .setPeerId(PeerIds.toPeerId(successorName).toString())
+                .setPeerId(PeerIds.toPeerId(successor).toString())
                 .setTerm(term)
                 .build(),
             _ -> {});
@@ -283,7 +320,7 @@ public final class ReplicaLeadership {
           LeaderLog log = leaderLog;
           if (log != null) {
             findBestSuccessor(peer -> successorFilter.test(peer.name()))
-                .ifPresent(name -> startTransfer(log, PeerIds.toPeerId(name)));
+                .ifPresent(successor -> startTransfer(log, successor));
           }
         });
   }
@@ -292,17 +329,16 @@ public final class ReplicaLeadership {
    * JRaft rejects proposals during a transfer and resumes the same term if it fails. A barrier
    * entry commits all proposals of this period first, so none is skipped or applied in the next.
    */
-  private void startTransfer(LeaderLog log, PeerId successor) {
+  private void startTransfer(LeaderLog log, ReplicaId successor) {
     long term = log.getTerm();
     log.deactivate();
     node.apply(
         new Task(
             ByteBuffer.allocate(0),
             status -> {
-              if (status.isOk() && !node.transferLeadershipTo(successor).isOk()) {
-                // JRaft refuses during a change of the voters, which lasts as long as copying a
-                // replica.
-                requestElection(successor.getIp(), term);
+              if (status.isOk() && !node.transferLeadershipTo(PeerIds.toPeerId(successor)).isOk()) {
+                // JRaft refuses during a configuration change.
+                requestElection(successor, term);
                 CompletableFuture.delayedExecutor(
                         RaftNodeOptions.BASE_TIMEOUT_MILLIS,
                         TimeUnit.MILLISECONDS,

@@ -1,6 +1,5 @@
 package dev.leasehold.store.replication;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
@@ -47,10 +46,6 @@ final class ReplicaRecovery {
     return request instanceof Empty;
   }
 
-  static Message encodeReport(RecoveryReport report) {
-    return BytesValue.of(ByteString.copyFrom(RecoveryReport.CODEC.encode(report)));
-  }
-
   boolean isComplete() {
     return isComplete;
   }
@@ -71,8 +66,7 @@ final class ReplicaRecovery {
           Empty.getDefaultInstance(),
           response -> {
             if (response instanceof BytesValue report) {
-              gate.addReport(
-                  peerName, RecoveryReport.CODEC.decode(report.getValue().toByteArray()));
+              gate.addResponse(RecoveryResponse.decode(report));
               checkGate(peerNames);
             }
           });

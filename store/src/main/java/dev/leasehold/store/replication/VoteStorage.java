@@ -5,6 +5,7 @@ import com.alipay.sofa.jraft.option.RaftMetaStorageOptions;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import dev.leasehold.protocol.codec.ByteReader;
 import dev.leasehold.protocol.codec.Codec;
+import dev.leasehold.store.peer.ReplicaId;
 import dev.leasehold.store.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -72,7 +73,7 @@ final class VoteStorage implements RaftMetaStorage {
   @Override
   public PeerId getVotedFor() {
     String name = vote.candidateName();
-    return name == null ? PeerId.emptyPeer() : PeerIds.toPeerId(name);
+    return name == null ? PeerId.emptyPeer() : PeerIds.toPeerId(ReplicaId.parse(name));
   }
 
   @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.shard.Frame;
+import dev.leasehold.store.peer.GroupConfiguration;
 import dev.leasehold.store.peer.PeerMessage.NodeStatus;
 import dev.leasehold.store.peer.Reachability;
 import dev.leasehold.store.peer.ReplicaStatus;
@@ -108,7 +109,17 @@ class FailedLinksTest {
             (int) leaders.values().stream().filter(peer -> areConnected(store, peer)).count());
     List<ReplicaStatus> replicas =
         GROUP_IDS.stream()
-            .map(id -> new ReplicaStatus(id, 1, leaders.get(id) == store, 0, false, 1, List.of()))
+            .map(
+                id ->
+                    new ReplicaStatus(
+                        id,
+                        1,
+                        leaders.get(id) == store,
+                        0,
+                        false,
+                        1,
+                        GroupConfiguration.EMPTY,
+                        false))
             .toList();
     return new NodeStatus(
         "test",

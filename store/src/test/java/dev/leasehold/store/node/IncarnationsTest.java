@@ -33,7 +33,8 @@ class IncarnationsTest {
             null,
             false,
             1,
-            List.of(predecessor)),
+            List.of(predecessor),
+            0),
         nowNanos);
     incarnations.claimName(
         nowNanos,

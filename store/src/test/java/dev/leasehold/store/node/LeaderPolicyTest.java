@@ -3,6 +3,7 @@ package dev.leasehold.store.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.protocol.ShardMap;
+import dev.leasehold.store.peer.GroupConfiguration;
 import dev.leasehold.store.peer.PeerMessage.NodeStatus;
 import dev.leasehold.store.peer.Reachability;
 import dev.leasehold.store.peer.ReplicaStatus;
@@ -23,7 +24,16 @@ class LeaderPolicyTest {
     List<ReplicaStatus> replicas =
         IntStream.range(0, 4)
             .mapToObj(
-                id -> new ReplicaStatus(id, 1, id < ledShardCount, lagMillis, false, 1, List.of()))
+                id ->
+                    new ReplicaStatus(
+                        id,
+                        1,
+                        id < ledShardCount,
+                        lagMillis,
+                        false,
+                        1,
+                        GroupConfiguration.EMPTY,
+                        false))
             .toList();
     return new NodeStatus(
         "test",
@@ -114,7 +124,14 @@ class LeaderPolicyTest {
                     .map(
                         id ->
                             new ReplicaStatus(
-                                id, 1, leaders.get(id).equals(name), 0, false, 1, List.of()))
+                                id,
+                                1,
+                                leaders.get(id).equals(name),
+                                0,
+                                false,
+                                1,
+                                GroupConfiguration.EMPTY,
+                                false))
                     .toList());
 
     for (int round = 0; round < 24; round++) {

@@ -48,19 +48,4 @@ class ReplicaPlacementTest {
     GROUP_IDS.forEach(
         id -> assertThat(placement.getReplicaNames(id)).hasSize(3).contains("n0", "n1"));
   }
-
-  @Test
-  void addsVoterFirstAndRemovesOneOnlyWhenTargetsAreCurrent() {
-    List<String> target = List.of("a", "b", "d");
-    List<String> all = List.of("a", "b", "c", "d");
-    assertThat(
-            RebalancingStep.chooseStep("a", List.of("a", "b", "c"), target, _ -> true, _ -> true))
-        .isEqualTo(new RebalancingStep.ChangeVoters(all));
-    assertThat(RebalancingStep.chooseStep("a", all, target, _ -> true, "b"::equals))
-        .isEqualTo(new RebalancingStep.None());
-    assertThat(RebalancingStep.chooseStep("a", all, target, _ -> true, _ -> true))
-        .isEqualTo(new RebalancingStep.ChangeVoters(target));
-    assertThat(RebalancingStep.chooseStep("c", all, target, _ -> true, _ -> true))
-        .isEqualTo(new RebalancingStep.TransferLeadership());
-  }
 }

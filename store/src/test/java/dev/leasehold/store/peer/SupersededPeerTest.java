@@ -44,7 +44,8 @@ class SupersededPeerTest {
               null,
               false,
               incarnation,
-              List.of());
+              List.of(),
+              0);
     }
 
     @Override

@@ -43,7 +43,9 @@ class ElectionsTest {
               0,
               () -> 0,
               0,
-              List::of);
+              List::of,
+              () -> 0,
+              () -> true);
       for (int groupId = 0; groupId < groupCount; groupId++) {
         Elections elections = new Elections(groupId, context, node, List::of);
         Timer timer =

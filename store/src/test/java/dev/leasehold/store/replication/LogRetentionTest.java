@@ -4,6 +4,7 @@ import static dev.leasehold.store.replication.LogRetention.PROGRESS_TIMEOUT_NANO
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.protocol.ShardMap;
+import dev.leasehold.store.peer.GroupConfiguration;
 import dev.leasehold.store.peer.PeerMessage.NodeStatus;
 import dev.leasehold.store.peer.Reachability;
 import dev.leasehold.store.peer.ReplicaStatus;
@@ -32,7 +33,7 @@ class LogRetentionTest {
   }
 
   private static ReplicaStatus createReplica(long lastIndex) {
-    return new ReplicaStatus(0, 1, false, 0, false, lastIndex, List.of());
+    return new ReplicaStatus(0, 1, false, 0, false, lastIndex, GroupConfiguration.EMPTY, false);
   }
 
   @Test

@@ -19,9 +19,11 @@ import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.store.StoreNode;
 import dev.leasehold.store.StoreNodeConfig;
 import dev.leasehold.store.log.SegmentFault;
+import dev.leasehold.store.peer.GroupConfiguration;
 import dev.leasehold.store.peer.PeerMessage;
 import dev.leasehold.store.peer.PeerTransport;
 import dev.leasehold.store.peer.Reachability;
+import dev.leasehold.store.peer.ReplicaId;
 import dev.leasehold.store.peer.ReplicaStatus;
 import dev.leasehold.transport.machine.Polling;
 import dev.leasehold.transport.netty.NettyEventLoop;
@@ -50,8 +52,8 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Runs store node b with an empty disk against two scripted peers: a has index 10, and c only index
- * 5.
+ * Runs store node b with an empty replica against two scripted peers: a has index 10, and c only
+ * index 5.
  */
 class RecoveredVoterTest {
   private final NettyNetwork network = new NettyNetwork();
@@ -61,6 +63,16 @@ class RecoveredVoterTest {
   private final List<Message> raftRequests = new CopyOnWriteArrayList<>();
   private volatile BiConsumer<Message, Consumer<Message>> raftHandler = (_, _) -> {};
   private volatile List<ReplicaStatus> peerReplicas = List.of();
+
+  /** The voter that the scripted peers have for b. By default, that is b's running directory. */
+  private volatile ReplicaId voterId = ReplicaId.createPlaceholder("b");
+
+  private volatile boolean isVoterReplaced;
+
+  private String awaitVoterPeerId() throws Exception {
+    Polling.awaitCondition("b has joined", () -> voterId.directoryId() >= 0);
+    return PeerIds.toPeerId(voterId).toString();
+  }
 
   private PeerTransport startPeer(String name) {
     PeerTransport transport =
@@ -91,20 +103,25 @@ class RecoveredVoterTest {
 
               @Override
               public boolean acceptStatus(PeerMessage.NodeStatus status) {
+                if (status.hasJoined()) {
+                  voterId = isVoterReplaced ? new ReplicaId("b", 1) : status.getReplicaId();
+                }
                 return true;
               }
 
               @Override
               public void handleRequest(int groupId, Message request, Consumer<Message> responder) {
-                if (Replica.isRecoveryQuery(request)) {
+                if (voterId.directoryId() < 0) {
+                  responder.accept(PeerTransport.createError(RaftError.EAGAIN, "No status from b"));
+                } else if (Replica.isRecoveryQuery(request)) {
                   RecoveryReport report =
                       new RecoveryReport(
                           3,
                           new LogPosition(2, lastIndexes.get(name)),
-                          List.of("a", "b", "c"),
+                          List.of(new ReplicaId("a", 0), voterId, new ReplicaId("c", 0)),
                           List.of());
                   responder.accept(
-                      BytesValue.of(ByteString.copyFrom(RecoveryReport.CODEC.encode(report))));
+                      new RecoveryResponse(new ReplicaId(name, 0), true, report).encode());
                 } else if (!(request instanceof PingRequest)) {
                   raftRequests.add(request);
                   raftHandler.accept(request, responder);
@@ -130,7 +147,7 @@ class RecoveredVoterTest {
         RequestVoteRequest.newBuilder()
             .setGroupId("g")
             .setServerId("c:1")
-            .setPeerId("b:1")
+            .setPeerId(awaitVoterPeerId())
             .setPreVote(false)
             .setTerm(term)
             .setLastLogTerm(2)
@@ -148,7 +165,8 @@ class RecoveredVoterTest {
       if (response.get() instanceof RequestVoteResponse vote) {
         return vote.getGranted();
       }
-      if (((ErrorResponse) response.get()).getErrorCode() == RaftError.EPERM.getNumber()) {
+      RaftError error = RaftError.forNumber(((ErrorResponse) response.get()).getErrorCode());
+      if (error == RaftError.EPERM || error == RaftError.ENOENT) {
         return false;
       }
     }
@@ -159,7 +177,7 @@ class RecoveredVoterTest {
       CompletableFuture<Message> response = new CompletableFuture<>();
       peer.sendRequest("b", 0, Empty.getDefaultInstance(), response::complete);
       if (response.get() instanceof BytesValue report) {
-        return RecoveryReport.CODEC.decode(report.getValue().toByteArray());
+        return RecoveryResponse.decode(report).report();
       }
       Thread.sleep(50);
     }
@@ -180,13 +198,13 @@ class RecoveredVoterTest {
    * Sends b one entry of {@code byteCount} bytes, or a probe for 0. The result tells whether b
    * acknowledged it.
    */
-  private static CompletableFuture<Boolean> sendAppend(
-      PeerTransport leader, long previousIndex, int byteCount) {
+  private CompletableFuture<Boolean> sendAppend(
+      PeerTransport leader, long previousIndex, int byteCount) throws Exception {
     AppendEntriesRequest.Builder request =
         AppendEntriesRequest.newBuilder()
             .setGroupId("g")
             .setServerId("c:1")
-            .setPeerId("b:1")
+            .setPeerId(awaitVoterPeerId())
             .setTerm(4)
             .setPrevLogTerm(previousIndex == 0 ? 0 : 4)
             .setPrevLogIndex(previousIndex)
@@ -205,7 +223,7 @@ class RecoveredVoterTest {
         message -> message instanceof AppendEntriesResponse append && append.getSuccess());
   }
 
-  private static SegmentFault stallLogAfterFirstEntry(PeerTransport leader, Path directory)
+  private SegmentFault stallLogAfterFirstEntry(PeerTransport leader, Path directory)
       throws Exception {
     Path logDirectory = directory.resolve("groups/shard-0/log");
     while (!sendAppend(leader, 0, 10).get()
@@ -263,7 +281,9 @@ class RecoveredVoterTest {
               && append.getEntriesCount() == 0) {
             // The leader's first entry stays unacknowledged.
             peerReplicas =
-                List.of(new ReplicaStatus(0, append.getTerm(), false, 0, false, 2, List.of()));
+                List.of(
+                    new ReplicaStatus(
+                        0, append.getTerm(), false, 0, false, 2, GroupConfiguration.EMPTY, false));
             firstLeaderTerm.complete(append.getTerm());
             responder.accept(
                 AppendEntriesResponse.newBuilder()
@@ -319,18 +339,18 @@ class RecoveredVoterTest {
   @Test
   @Timeout(60)
   void grantsPreVoteToVoterThatItsLogDoesNotListYet(@TempDir Path directory) throws Exception {
-    RequestVoteRequest.Builder request =
-        RequestVoteRequest.newBuilder()
-            .setGroupId("g")
-            .setServerId("d:1")
-            .setPeerId("b:1")
-            .setPreVote(true)
-            .setTerm(5)
-            .setLastLogTerm(4);
     try (loop;
         StoreNode _ = startNode(directory, new CopyOnWriteArrayList<>())) {
       startPeer("a");
       PeerTransport peer = startPeer("c");
+      RequestVoteRequest.Builder request =
+          RequestVoteRequest.newBuilder()
+              .setGroupId("g")
+              .setServerId("d:1")
+              .setPeerId(awaitVoterPeerId())
+              .setPreVote(true)
+              .setTerm(5)
+              .setLastLogTerm(4);
       Polling.awaitCondition("b has entry 1", () -> sendAppend(peer, 0, 10).get());
       assertThat(sendAppend(peer, 1, 10).get()).isTrue();
       Polling.awaitCondition("b has given up its leader", () -> !raftRequests.isEmpty());
@@ -338,6 +358,20 @@ class RecoveredVoterTest {
       assertThat(sendVoteRequest(peer, request.setLastLogIndex(1).build()))
           .as("a shorter log, as a removed voter has")
           .isFalse();
+    }
+  }
+
+  @Test
+  @Timeout(60)
+  void neitherVotesNorAcknowledgesForTheDirectoryThatItReplaces(@TempDir Path directory)
+      throws Exception {
+    isVoterReplaced = true;
+    try (loop;
+        StoreNode _ = startNode(directory, new CopyOnWriteArrayList<>())) {
+      startPeer("a");
+      PeerTransport peer = startPeer("c");
+      assertThat(requestVote(peer, 4, 10)).isFalse();
+      assertThat(sendAppend(peer, 0, 10).get()).isFalse();
     }
   }
 

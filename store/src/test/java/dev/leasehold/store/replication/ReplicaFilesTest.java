@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
+import dev.leasehold.store.peer.ReplicaId;
 import dev.leasehold.store.storage.CorruptDataException;
 import dev.leasehold.store.storage.DatabaseOptions;
 import java.io.IOException;
@@ -22,7 +23,7 @@ class ReplicaFilesTest {
   void reportsAnyDamagedByteOfSnapshotMetadataAsCorruption(@TempDir Path directory)
       throws IOException {
     try (DatabaseOptions options = new DatabaseOptions()) {
-      ReplicaFiles.seedReplica(directory, List.of("a"), options, _ -> {});
+      ReplicaFiles.seedReplica(directory, List.of(new ReplicaId("a", 0)), options, _ -> {});
       new ReplicaFiles(directory, options, Runnable::run, _ -> {}).close();
       Path file =
           directory
@@ -49,7 +50,8 @@ class ReplicaFilesTest {
       // The table's key range makes the manifest longer than two blocks.
       byte[] key = new byte[70_000];
       Arrays.fill(key, (byte) 1);
-      ReplicaFiles.seedReplica(directory, List.of("a"), options, state -> state.put(key, key));
+      ReplicaFiles.seedReplica(
+          directory, List.of(new ReplicaId("a", 0)), options, state -> state.put(key, key));
       new ReplicaFiles(directory, options, Runnable::run, _ -> {}).close();
       Path snapshot = directory.resolve("snapshots/snapshot_1");
       Path file = snapshot.resolve(Files.readString(snapshot.resolve("CURRENT")).strip());
@@ -73,7 +75,7 @@ class ReplicaFilesTest {
   @Test
   void reportsPositionWithoutCreatingFiles(@TempDir Path directory) throws IOException {
     try (DatabaseOptions options = new DatabaseOptions()) {
-      ReplicaFiles.seedReplica(directory, List.of("a"), options, _ -> {});
+      ReplicaFiles.seedReplica(directory, List.of(new ReplicaId("a", 0)), options, _ -> {});
       new ReplicaFiles(directory, options, Runnable::run, _ -> {}).close();
       List<Path> paths;
       try (Stream<Path> stream = Files.walk(directory)) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.fuzz.DamagedFilesTarget;
 import dev.leasehold.store.group.StorageView;
+import dev.leasehold.store.peer.ReplicaId;
 import dev.leasehold.store.storage.DatabaseOptions;
 import dev.leasehold.store.storage.GroupDatabase;
 import java.io.IOException;
@@ -12,6 +13,8 @@ import java.util.List;
 
 /** A replica's snapshot: JRaft's metadata and RocksDB's files. */
 public final class SnapshotTarget extends DamagedFilesTarget {
+  private static final List<ReplicaId> VOTERS =
+      List.of(new ReplicaId("a", 0), new ReplicaId("b", 0));
   private static final int KEY_COUNT = 20;
 
   private final DatabaseOptions options = new DatabaseOptions();
@@ -24,7 +27,7 @@ public final class SnapshotTarget extends DamagedFilesTarget {
   protected void writeFiles(Path directory) throws IOException {
     ReplicaFiles.seedReplica(
         directory,
-        List.of("a", "b"),
+        VOTERS,
         options,
         writer -> {
           for (byte key = 1; key <= KEY_COUNT; key++) {
@@ -41,7 +44,7 @@ public final class SnapshotTarget extends DamagedFilesTarget {
         StorageView view = database.createView(_ -> {})) {
       database.verifyChecksums();
       assertThat(files.createReport())
-          .isEqualTo(new RecoveryReport(1, new LogPosition(1, 1), List.of("a", "b"), List.of()));
+          .isEqualTo(new RecoveryReport(1, new LogPosition(1, 1), VOTERS, List.of()));
       for (byte key = 1; key <= KEY_COUNT; key++) {
         assertThat(view.get(new byte[] {key})).containsExactly(key, key);
       }
