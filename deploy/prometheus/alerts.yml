@@ -63,6 +63,10 @@ groups:
         expr: leasehold_shard_dead_letter_bytes > 2048 * 1024 * 1024
         annotations:
           summary: "Shard {{ $labels.shard }} stops the sources of dead letters. Retry or discard the letters."
+      - alert: LeaseholdPermanentCallIds
+        expr: leasehold_shard_permanent_call_bytes > leasehold_shard_permanent_call_limit_bytes / 2
+        annotations:
+          summary: "Shard {{ $labels.shard }} will refuse new call IDs other than UUIDv7s. Use those, or add disk space."
       - alert: LeaseholdScriptErrors
         expr: sum by (release) (rate(leasehold_script_errors_total[2m])) > 1
         for: 2m

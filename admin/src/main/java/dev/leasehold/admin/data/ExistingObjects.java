@@ -43,6 +43,7 @@ final class ExistingObjects {
   private final ImportIndex index;
   private final Set<String> objectIds = ConcurrentHashMap.newKeySet();
   private final Set<String> destroyedIds = ConcurrentHashMap.newKeySet();
+  private final SortedSet<String> unimportedIds = new ConcurrentSkipListSet<>();
   private final Set<String> verifiedItems = ConcurrentHashMap.newKeySet();
 
   ExistingObjects(AdminClient adminClient, ImportIndex index, Consumer<String> progressListener) {
@@ -61,19 +62,36 @@ final class ExistingObjects {
   }
 
   /**
-   * Looks up the items and holders of the import, and refuses an item that could not get its
+   * Looks up the objects and holders of the import, and refuses an item that could not get its
    * holder.
    */
   void checkBeforeImport() throws IOException, InterruptedException {
     checkQueues();
-    List<String> linkedIds = new ArrayList<>(index.getInventories().keySet());
-    index
-        .getInventories()
-        .values()
-        .forEach(items -> items.forEach(item -> linkedIds.add(item.line.id())));
+    List<String> linkedIds = new ArrayList<>(index.listObjectIds());
+    index.getInventories().keySet().stream()
+        .filter(holder -> !index.containsObject(holder))
+        .forEach(linkedIds::add);
     findObjects(linkedIds);
     checkHolders();
     checkItemsOfNewHolders(index.getInventories().keySet());
+  }
+
+  boolean isDestroyed(String objectId) {
+    return destroyedIds.contains(objectId);
+  }
+
+  /** Refuses to skip the line of an object that no import has created. */
+  void requireOnlyImportedObjects() throws IOException {
+    if (!unimportedIds.isEmpty()) {
+      String objectId = unimportedIds.first();
+      throw Objects.requireNonNull(index.findEntry(objectId))
+          .createError(
+              "%s %s, and no import has created it, so this line would be lost. That holds for %d of the file's objects; --skip-existing imports the others"
+                  .formatted(
+                      objectId,
+                      isDestroyed(objectId) ? "was destroyed" : "already exists",
+                      unimportedIds.size()));
+    }
   }
 
   /** Keeps the existing holders of new items from being destroyed until {@link #releaseHolders}. */
@@ -218,8 +236,15 @@ final class ExistingObjects {
         page -> page.objects().forEach(object -> addHeader(object.header())));
   }
 
-  private void addHeader(ObjectHeader header) {
+  void addHeader(ObjectHeader header) {
     objectIds.add(header.objectId());
+    Entry entry = index.findEntry(header.objectId());
+    // checkQueues covers the lines that have a digest.
+    if (entry != null
+        && entry.line.originDigest() == null
+        && (header.flags() & ObjectFlags.IMPORTED) == 0) {
+      unimportedIds.add(header.objectId());
+    }
     if ((header.flags() & ObjectFlags.DESTROYED) != 0) {
       destroyedIds.add(header.objectId());
     }

@@ -84,6 +84,7 @@ public final class ImportSession implements AutoCloseable {
     importer.checkLines();
     try {
       List<String> existingIds = importer.reserveIds();
+      importer.checkSkippedLines();
       RuntimeFile runtimeFile = input.runtimeFile();
       if (runtimeFile != null) {
         // No object can run or be created yet, so none does so without its records.
@@ -92,6 +93,10 @@ public final class ImportSession implements AutoCloseable {
             DataRoute.IMPORT_EXPIRED_PERIODS,
             new ShardRequest.ImportExpiredPeriods(importer.getExpiredPeriods()));
         importRuntimeFile(runtimeFile, progressListener);
+      } else if (importer.isExport()) {
+        client.sendRequest(
+            DataRoute.RECORD_IMPORT,
+            new DataRoute.ExportedSettings(importer.computeLinesDigest(), 0, List.of()));
       }
       requireUnexpiredPhase(existingIds, runtimeFile != null);
       setPhase(ImportPhase.WRITING);
@@ -133,7 +138,7 @@ public final class ImportSession implements AutoCloseable {
     renewOrRestartPhase(client);
     if (hasExpired && (isExport || !existingIds.isEmpty())) {
       throw new IOException(
-          "this command was cut off from a shard, so its hold on new objects expired, and calls may have created objects ahead of the import. Of the file's objects, %d exist, and another run leaves them unchanged: %s"
+          "this command was cut off from a shard, so its hold on new objects expired, and calls may have created objects ahead of the import. Of the file's objects, %d exist: %s"
               .formatted(
                   existingIds.size(),
                   existingIds.stream().sorted().limit(MAX_LISTED_ID_COUNT).toList()));

@@ -17,10 +17,13 @@ import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -38,12 +41,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Imports JSON Lines for an {@link ImportSession}: {@link #checkLines}, which changes nothing, then
  * {@link #reserveIds} and {@link #writeObjects}. Workers parse and convert the lines; this process
- * keeps only IDs and holders. Objects that exist are left as they are, so an import can be
- * repeated.
+ * keeps only IDs and holders. Objects that an import has created are left as they are, so an import
+ * can be repeated.
  */
 public final class Importer {
-  /** {@code existingObjectIds} were in the cluster already, and are unchanged. */
-  public record Result(long importedCount, List<String> existingObjectIds) {}
+  /** The lines of {@code existingObjectIds} and {@code destroyedObjectIds} were skipped. */
+  public record Result(
+      long importedCount, List<String> existingObjectIds, List<String> destroyedObjectIds) {}
 
   private record BatchKey(int sourceIndex, long firstLineNumber) {}
 
@@ -71,6 +75,7 @@ public final class Importer {
               .thenComparingLong(BatchKey::firstLineNumber));
   private final List<String> skippedIds = Collections.synchronizedList(new ArrayList<>());
 
+  private boolean isExport;
   private boolean differsFromRuntimeFile;
   private @Nullable List<CallIdPeriod> expiredPeriods;
 
@@ -120,7 +125,7 @@ public final class Importer {
           unwrittenBatches.put(key, new CheckedLines(computeChecksum(lines), entries));
           progress.addCount(entries.size());
         });
-    boolean isExport =
+    isExport =
         input.runtimeFile() != null
             || unwrittenBatches.values().stream()
                 .flatMap(batch -> batch.entries().stream())
@@ -158,7 +163,15 @@ public final class Importer {
     index.assignStages();
     checkRecordSizes();
     existing.checkBeforeImport();
+    checkSkippedLines();
     return index.size();
+  }
+
+  /** Throws if the input does not permit skipping an object that has been found to exist. */
+  void checkSkippedLines() throws IOException {
+    if (!input.skipsExisting()) {
+      existing.requireOnlyImportedObjects();
+    }
   }
 
   /** Compares lower bounds with the limits, so it refuses no object that its shard would accept. */
@@ -236,6 +249,20 @@ public final class Importer {
     return expiredPeriods;
   }
 
+  /** Requires {@link #checkLines}. */
+  boolean isExport() {
+    return isExport;
+  }
+
+  /** Identifies the lines, between {@link #checkLines} and {@link #writeObjects}. */
+  String computeLinesDigest() {
+    MessageDigest digest = BackupManifest.createDigest();
+    for (CheckedLines batch : unwrittenBatches.values()) {
+      digest.update(ByteBuffer.allocate(Long.BYTES).putLong(batch.checksum()).array());
+    }
+    return HexFormat.of().formatHex(digest.digest());
+  }
+
   private void attachHistories(RuntimeFile.HistoryPage page, Spool spool) throws IOException {
     for (Map.Entry<String, ObjectHistory> saved : page.historiesById().entrySet()) {
       Entry entry = index.findEntry(saved.getKey());
@@ -270,7 +297,6 @@ public final class Importer {
       Thread.sleep(RESERVATION_RETRY_MILLIS);
       undecidedIds = tryReserveIds(undecidedIds, existingIds);
     }
-    existing.addObjects(existingIds);
     // If the import phase has expired since the first check, a script may have created a queue.
     existing.checkQueues();
     return existingIds;
@@ -296,6 +322,7 @@ public final class Importer {
           for (ShardResponse.ObjectSummary object : page.objects()) {
             unreservedIds.remove(object.header().objectId());
             existingIds.add(object.header().objectId());
+            existing.addHeader(object.header());
           }
         });
     return List.copyOf(unreservedIds);
@@ -331,7 +358,10 @@ public final class Importer {
     }
     existing.awaitExistingHolders();
     existing.releaseHolders();
-    return new Result(index.size() - skippedIds.size(), skippedIds.stream().sorted().toList());
+    return new Result(
+        index.size() - skippedIds.size(),
+        skippedIds.stream().filter(id -> !existing.isDestroyed(id)).sorted().toList(),
+        skippedIds.stream().filter(existing::isDestroyed).sorted().toList());
   }
 
   private void readBatches(BooleanSupplier shouldContinue, BatchHandler handler)

@@ -29,7 +29,7 @@ import picocli.CommandLine.Parameters;
     name = "import",
     description = "Create objects from a JSON Lines file.",
     footer =
-        "%nThe whole file is checked before anything is written. Existing objects stay as they are, so an interrupted import can be run again. Calls to an object of the file wait until it is imported.")
+        "%nThe whole file is checked before anything is written. Objects that an import has created stay as they are, so an interrupted import can be run again. Calls to an object of the file wait until it is imported.")
 public final class ImportCommand implements Callable<Integer> {
   private static final int LISTED_ID_COUNT = 5;
 
@@ -58,6 +58,12 @@ public final class ImportCommand implements Callable<Integer> {
 
   @Option(names = "--dry-run", description = "Check the file and write nothing.")
   private boolean isDryRun;
+
+  @Option(
+      names = "--skip-existing",
+      description =
+          "Skip the lines of objects that a call or script has created, instead of refusing the file.")
+  private boolean skipsExisting;
 
   @Option(
       names = "--cancel",
@@ -89,7 +95,8 @@ public final class ImportCommand implements Callable<Integer> {
               sources ->
                   new Importer(
                           client,
-                          new ImportInput(sources, verifiedRuntimeFile, skipsRuntimeCheck),
+                          new ImportInput(
+                              sources, verifiedRuntimeFile, skipsRuntimeCheck, skipsExisting),
                           progress)
                       .checkLines());
       output.print(
@@ -102,7 +109,8 @@ public final class ImportCommand implements Callable<Integer> {
                 file,
                 sources ->
                     session.importObjects(
-                        new ImportInput(sources, verifiedRuntimeFile, skipsRuntimeCheck),
+                        new ImportInput(
+                            sources, verifiedRuntimeFile, skipsRuntimeCheck, skipsExisting),
                         progress)));
       }
     }
@@ -136,12 +144,19 @@ public final class ImportCommand implements Callable<Integer> {
           " %d already existed and were left unchanged: %s"
               .formatted(existingIds.size(), abbreviateIds(existingIds));
     }
+    List<String> destroyedIds = result.destroyedObjectIds();
+    if (!destroyedIds.isEmpty()) {
+      text +=
+          " %d were destroyed and stay so: %s"
+              .formatted(destroyedIds.size(), abbreviateIds(destroyedIds));
+    }
     output.print(
         JsonNodeFactory.instance
             .objectNode()
-            .put("objectCount", result.importedCount() + existingIds.size())
+            .put("objectCount", result.importedCount() + existingIds.size() + destroyedIds.size())
             .put("importedCount", result.importedCount())
-            .put("existingCount", existingIds.size()),
+            .put("existingCount", existingIds.size())
+            .put("destroyedCount", destroyedIds.size()),
         text);
   }
 

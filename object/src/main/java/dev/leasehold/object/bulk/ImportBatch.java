@@ -27,8 +27,7 @@ public record ImportBatch(List<Line> lines, @Nullable ImportRelease release) {
       byte[] json, List<HeldItem> inventory, boolean notifiesHolder, ObjectHistory history) {
     /** See {@link ObjectLine#buildParts}. */
     public List<ShardRequest.ImportedObject> buildParts(ImportRelease release, int partBytes) {
-      ObjectLine object = ObjectLineParser.parseLine(json);
-      return object.buildParts(release.selectManifest(object), this, partBytes);
+      return ObjectLineParser.parseLine(json).buildParts(release, this, partBytes);
     }
   }
 
@@ -36,15 +35,7 @@ public record ImportBatch(List<Line> lines, @Nullable ImportRelease release) {
   public ShardRequest.ImportObjects buildObjects(ImportRelease targetRelease) {
     return new ShardRequest.ImportObjects(
         lines.stream()
-            .map(
-                line -> {
-                  ObjectLine object = ObjectLineParser.parseLine(line.json());
-                  return object.buildObject(
-                      targetRelease.selectManifest(object),
-                      line.inventory(),
-                      line.notifiesHolder(),
-                      line.history());
-                })
+            .map(line -> ObjectLineParser.parseLine(line.json()).buildObject(targetRelease, line))
             .toList());
   }
 }

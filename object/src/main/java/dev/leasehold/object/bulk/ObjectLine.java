@@ -10,6 +10,7 @@ import dev.leasehold.protocol.release.TypeManifest;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.ObjectHeader;
 import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.protocol.shard.TickClock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -68,15 +69,30 @@ public record ObjectLine(
       List<ImportBatch.HeldItem> inventory,
       boolean notifiesHolder,
       ObjectHistory history) {
-    return buildObject(ObjectLog.createEmpty(id), manifest, inventory, notifiesHolder, history);
+    return buildObject(
+        ObjectLog.createEmpty(id), manifest, TickClock.INITIAL, inventory, notifiesHolder, history);
+  }
+
+  ShardRequest.ImportedObject buildObject(ImportRelease release, ImportBatch.Line line) {
+    return buildObject(ObjectLog.createEmpty(id), release, line);
+  }
+
+  private ShardRequest.ImportedObject buildObject(
+      ObjectLog log, ImportRelease release, ImportBatch.Line line) {
+    return buildObject(
+        log,
+        release.selectManifest(this),
+        release.tickClock(),
+        line.inventory(),
+        line.notifiesHolder(),
+        line.history());
   }
 
   /** As {@link #buildObject}, in parts of about {@code partBytes} that must be sent in order. */
   public List<ShardRequest.ImportedObject> buildParts(
-      ReleaseManifest manifest, ImportBatch.Line line, int partBytes) {
+      ImportRelease release, ImportBatch.Line line, int partBytes) {
     ObjectLog log = ObjectLog.createEmpty(id);
-    int flags =
-        buildObject(log, manifest, line.inventory(), line.notifiesHolder(), line.history()).flags();
+    int flags = buildObject(log, release, line).flags();
     List<byte[]> logParts = log.encodeSnapshotParts(partBytes);
     List<ShardRequest.ImportedObject> parts = new ArrayList<>();
     String originDigest = computeOriginDigest();
@@ -99,6 +115,7 @@ public record ObjectLine(
   private ShardRequest.ImportedObject buildObject(
       ObjectLog log,
       ReleaseManifest manifest,
+      TickClock tickClock,
       List<ImportBatch.HeldItem> inventory,
       boolean notifiesHolder,
       ObjectHistory history) {
@@ -131,8 +148,19 @@ public record ObjectLine(
     timers.forEach(log.getSchedule()::setTimer);
     boolean hasTicks =
         ticking != null || (type != null && type.tickIntervalMillis() > 0 && !history.isDormant());
+    long pauseStartMillis = tickClock.pauseStartMillis();
+    if (hasTicks
+        && !isStopped
+        && type != null
+        && type.tickIntervalMillis() > 0
+        && pauseStartMillis != 0) {
+      // Its ticks fall due from the resumption on, however late its owner learns of that.
+      log.getSchedule().followClock(tickClock, pauseStartMillis);
+      log.getSchedule().planNextTick(id, type.tickIntervalMillis(), pauseStartMillis);
+    }
     int flags =
         ObjectFlags.EXISTS
+            | ObjectFlags.IMPORTED
             | (hasTicks && !isStopped ? ObjectFlags.TICKING : 0)
             | (history.isUnusedFeed() ? ObjectFlags.UNUSED_FEED : 0)
             | (log.hasOpenWork() ? ObjectFlags.OPEN_WORK : 0);

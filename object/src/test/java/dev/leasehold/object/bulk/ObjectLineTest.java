@@ -164,13 +164,13 @@ final class ObjectLineTest {
   void feedWithoutEntriesStaysUnusedUnlessItsExportWasEdited() {
     ObjectLine line = parseLine("{\"id\":\"feed/a\",\"state\":{},\"stateVersion\":1}");
     var manifest = new ReleaseManifest(List.of());
-    int flags = ObjectFlags.EXISTS | ObjectFlags.UNUSED_FEED;
+    int flags = ObjectFlags.IMPORTED | ObjectFlags.EXISTS | ObjectFlags.UNUSED_FEED;
     byte[] data = line.buildObject(manifest, List.of(), false, ObjectHistory.NONE).data();
     var unedited = ObjectHistory.of(ObjectLog.load(line.id(), List.of(data)), List.of(), flags);
 
     assertThat(line.buildObject(manifest, List.of(), false, unedited).flags()).isEqualTo(flags);
     assertThat(line.buildObject(manifest, List.of(), false, unedited.addChange(0)).flags())
-        .isEqualTo(ObjectFlags.EXISTS);
+        .isEqualTo(ObjectFlags.IMPORTED | ObjectFlags.EXISTS);
   }
 
   @Test

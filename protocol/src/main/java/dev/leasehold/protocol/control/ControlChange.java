@@ -73,7 +73,8 @@ public sealed interface ControlChange {
   /**
    * Raises the world's restore ID, because consumers may have read past an imported export.
    *
-   * @param eventNumberOffset that of the exported world; it is adopted if it is higher
+   * @param eventNumberOffset above every number of the exported world; it is adopted if it is
+   *     higher
    * @param exportDigest identifies the export; a change with that of an earlier one has no effect
    * @param disabledMethods those of the exported world; the active release need not have them
    */

@@ -56,6 +56,9 @@ public final class ObjectFlags {
   /** Status: an edit changed the {@code stateVersion}, so the header's release may have another. */
   public static final int VERSION_EDITED = 1 << 15;
 
+  /** Set by an import alone, and never cleared: it has created the object. */
+  public static final int IMPORTED = 1 << 11;
+
   public static final int STATUS_MASK =
       CONNECTED
           | EXISTS

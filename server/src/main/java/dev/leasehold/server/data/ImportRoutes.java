@@ -19,6 +19,7 @@ import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.RuntimeRecord;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
+import dev.leasehold.protocol.shard.WorldSettings;
 import dev.leasehold.transport.control.ControlClient;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -80,10 +81,16 @@ final class ImportRoutes {
         routes,
         DataRoute.RECORD_IMPORT,
         exported -> {
+          long nowMillis = cluster.getTimeMillis();
+          // The exported world may have run on, so the import skips numbers as a restore does.
+          long eventNumberOffset =
+              WorldSettings.INITIAL
+                  .withEventNumberOffset(exported.eventNumberOffset())
+                  .createRestoreId(nowMillis);
           cluster.applyChange(
               new ControlChange.RecordImport(
-                  cluster.getTimeMillis(),
-                  exported.eventNumberOffset(),
+                  nowMillis,
+                  eventNumberOffset,
                   exported.exportDigest(),
                   exported.disabledMethods()));
           return new ShardResponse.Done();
@@ -234,7 +241,8 @@ final class ImportRoutes {
   }
 
   private ImportRelease fetchRelease() {
-    int release = control.fetchConfiguration().join().settings().activeRelease();
+    WorldSettings settings = control.fetchConfiguration().join().settings();
+    int release = settings.activeRelease();
     if (release == 0) {
       throw new ApiException(
           ErrorCode.INVALID_REQUEST,
@@ -248,8 +256,8 @@ final class ImportRoutes {
         active.manifest(),
         base.reversals().entrySet().stream()
             .filter(entry -> hasReverseMigration(entry.getKey(), entry.getValue()))
-            .collect(
-                Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().stateVersion())));
+            .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().stateVersion())),
+        settings.getTickClock());
   }
 
   private boolean hasReverseMigration(String typeName, Release.Reversal reversal) {

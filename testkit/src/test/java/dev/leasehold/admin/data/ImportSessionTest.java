@@ -155,7 +155,7 @@ class ImportSessionTest {
         importLines(
             formatLine("box/long", LONG_STATE) + formatLine("box/short", "{}"), null, false);
 
-    assertThat(result).isEqualTo(new Importer.Result(2, List.of()));
+    assertThat(result).isEqualTo(new Importer.Result(2, List.of(), List.of()));
     assertThat(listParts("box/long")).hasSizeGreaterThan(1);
     assertThat(loadObject("box/long").getScript().getStateJson())
         .isEqualTo(LONG_STATE.getBytes(UTF_8));
@@ -168,7 +168,7 @@ class ImportSessionTest {
 
     Importer.Result result = importLines(formatLine("box/long", LONG_STATE), null, false);
 
-    assertThat(result).isEqualTo(new Importer.Result(0, List.of("box/long")));
+    assertThat(result).isEqualTo(new Importer.Result(0, List.of("box/long"), List.of()));
     assertThat(importedObjects).hasSize(1);
   }
 

@@ -333,8 +333,12 @@ final class DataClusterTest {
         .contains("until an operator lifts the quarantine: under review");
     assertThat(runCommand("call", "vault/trader-1", "trade").requireFailure()).contains("disabled");
     assertThat(runCommand("call", "vault/gone", "stop").requireFailure()).contains("not_found");
+    long importedEventPosition = readEventPosition();
+    assertThat(importedEventPosition).isGreaterThan(eventPosition);
+    // Offsets are whole milliseconds in microseconds, so the remainder is the event count.
+    assertThat(importedEventPosition % 1000).isEqualTo(eventPosition % 1000);
     client.call("vault/speaker", "announce", Map.of(), "announcement-1");
-    assertThat(readEventPosition()).isEqualTo(eventPosition);
+    assertThat(readEventPosition()).isEqualTo(importedEventPosition);
     assertThat(
             runCommand("call", "vault/speaker", "stop", "--call-id", "announcement-1")
                 .requireFailure())

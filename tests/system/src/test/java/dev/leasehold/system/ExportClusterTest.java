@@ -27,7 +27,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cluster that has imported the export of a restored world with an open exchange. */
 final class ExportClusterTest {
@@ -42,6 +41,8 @@ final class ExportClusterTest {
   private static AdminClient client;
   private static long contentVersion;
   private static long exportedEventNumber;
+  private static long lastUnexportedVersion;
+  private static long firstImportedVersion;
 
   @BeforeAll
   static void exportAndImportWorld() throws Exception {
@@ -65,15 +66,20 @@ final class ExportClusterTest {
     exportedEventNumber = Long.parseLong(readEventField("", "id"));
     openExchange("account/busy");
     runCommand("export", directory.resolve("first.jsonl"), "--omit-open-work");
-    client.call("account/item", "emitEvent", Map.of(), null);
+    lastUnexportedVersion = emitEvent();
     cluster.close();
 
     cluster = LocalCluster.start(directory.resolve("imported"), SIZE, WORLD);
     connectToCluster();
-    runCommand("import", directory.resolve("first.jsonl"));
-    for (int index = 0; index < 2; index++) {
-      client.call("account/item", "emitEvent", Map.of(), null);
-    }
+    // connectToCluster has created account/probe.
+    runCommand("import", directory.resolve("first.jsonl"), "--skip-existing");
+    firstImportedVersion = emitEvent();
+    emitEvent();
+  }
+
+  /** Returns the item's new version. */
+  private static long emitEvent() throws Exception {
+    return client.call("account/item", "emitEvent", Map.of(), null).path("version").asLong();
   }
 
   @AfterAll
@@ -96,18 +102,21 @@ final class ExportClusterTest {
   }
 
   @Test
-  void subscriberResumesFromTheExportedEventWithoutGap() throws IOException {
-    assertThat(readEventField(String.valueOf(exportedEventNumber), "event")).isEqualTo("changed");
-    assertThat(readEventField("", "id")).isEqualTo(String.valueOf(exportedEventNumber + 2));
+  void subscriberOfTheExportedEventGetsGap() throws IOException {
+    assertThat(readEventField(String.valueOf(exportedEventNumber), "event")).contains("gap");
+    assertThat(Long.parseLong(readEventField("", "id"))).isGreaterThan(exportedEventNumber + 2);
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "An import reuses the numbers of the events that followed the export, so their subscriber skips new events without a gap",
-      withExceptions = AssertionError.class)
   void subscriberOfAnEventAfterTheExportGetsGap() throws IOException {
     assertThat(readEventField(String.valueOf(exportedEventNumber + 1), "event")).contains("gap");
+  }
+
+  @Test
+  void reusesNoVersionFromAfterTheExport() {
+    assertThat(firstImportedVersion).isGreaterThan(lastUnexportedVersion);
+    assertThatThrownBy(() -> requireVersion(lastUnexportedVersion))
+        .hasMessageContaining("version_changed");
   }
 
   /** Waits until the worker has loaded the release. */

@@ -10,6 +10,7 @@ import dev.leasehold.admin.client.AdminClient;
 import dev.leasehold.admin.client.HttpClients;
 import dev.leasehold.admin.cluster.ClusterSize;
 import dev.leasehold.admin.cluster.LocalCluster;
+import dev.leasehold.admin.data.ImportInput;
 import dev.leasehold.admin.data.ImportSession;
 import dev.leasehold.admin.data.ImportSource;
 import dev.leasehold.testkit.chaos.PartitionProxy;
@@ -180,6 +181,31 @@ final class RepairClusterTest {
   }
 
   @Test
+  void importRefusesObjectsThatNoImportHasCreated() throws Exception {
+    client.call("account/called", "setState", Map.of("count", 1), null);
+    importLine("{'id':'account/spent','state':{}}", () -> {});
+    client.call("account/spent", "destroyObject", Map.of(), null);
+    client.waitUntilIdle(Duration.ofSeconds(60));
+    Path file =
+        Files.write(
+            directory.resolve("overlap.jsonl"),
+            Stream.of("added", "spent", "called")
+                .map("{\"id\":\"account/%s\",\"state\":{}}"::formatted)
+                .toList());
+
+    assertThat(runCommand("import", file, "--dry-run").requireFailure()).contains("line 3");
+    assertThat(runCommand("import", file).requireFailure()).contains("line 3", "account/called");
+    assertThatThrownBy(() -> client.inspect("account/added")).hasMessageContaining("not_found");
+
+    assertThat(runCommand("import", file, "--skip-existing").requireSuccess())
+        .contains(
+            "Imported 1 objects",
+            "1 already existed and were left unchanged: account/called",
+            "1 were destroyed and stay so: account/spent");
+    assertThat(client.inspect("account/called").at("/state/count").asInt()).isOne();
+  }
+
+  @Test
   void importsLineOfOver100Mebibytes() throws Exception {
     // Each of these characters takes six bytes in JSON.
     int length = 17 << 20;
@@ -347,8 +373,13 @@ final class RepairClusterTest {
       proxy.unblockAll();
       assertThatThrownBy(
               () ->
-                  session.importSources(
-                      createSources("{'id':'account/early','state':{}}", () -> {}), _ -> {}))
+                  session.importObjects(
+                      new ImportInput(
+                          createSources("{'id':'account/early','state':{}}", () -> {}),
+                          null,
+                          /* skipsRuntimeCheck= */ false,
+                          /* skipsExisting= */ true),
+                      _ -> {}))
           .hasMessageContainingAll("expired", "account/early");
     }
   }

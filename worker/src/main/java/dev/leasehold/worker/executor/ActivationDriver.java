@@ -325,9 +325,12 @@ final class ActivationDriver implements Scheduler.Tasks {
     } else if (type != null) {
       convertState(activation, type, reversingNumber, isFirstBinding);
     }
-    // An import has written the header already, and planned no tick.
+    // A world that is imported while ticks are paused stays unchanged; the import has planned its
+    // ticks.
     if (activation.isTicking()
-        && !(wasTicking && activation.isFreshImport())
+        && !(wasTicking
+            && activation.isFreshImport()
+            && activation.registration.getSettings().ticksPaused())
         && !activation.isLogUnusable()) {
       saveTickInterval(activation);
     }

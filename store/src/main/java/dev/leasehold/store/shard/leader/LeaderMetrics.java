@@ -70,6 +70,14 @@ final class LeaderMetrics {
         "leasehold.shard.dead.letter.bytes",
         "Stored dead letters",
         _ -> state.deadLetters.getByteCount());
+    addGauge(
+        "leasehold.shard.permanent.call.bytes",
+        "Call IDs that never expire, with their replies",
+        _ -> state.calls.getPermanentBytes());
+    addGauge(
+        "leasehold.shard.permanent.call.limit.bytes",
+        "The size of those above which new ones are refused",
+        _ -> calls.permanentCallLimit.computeLimitBytes());
     addGauge("leasehold.shard.objects", "Stored objects", _ -> state.getObjectCount());
     addGauge(
         "leasehold.shard.registrations",
