@@ -93,7 +93,7 @@ class SyntheticRegistrationTest {
   private void grantObject(String objectId) {
     var header = new ObjectHeader(objectId, 1, 1, 0, 0, SyntheticWorld.STATUS_FLAGS, 0, 0, 0, null);
     registration.onMessage(
-        new WorkerMessage.Grant(List.of(new WorkerMessage.GrantedObject(header, 0))));
+        new WorkerMessage.Grant(List.of(new WorkerMessage.GrantedObject(header, 0, 0))));
   }
 
   private void drainMessages() {

@@ -11,9 +11,31 @@ import java.util.List;
 public sealed interface ReplicaMessage extends Message {
   /**
    * Asks for the log of an object whose header has reached {@code minEpoch} and {@code minVersion}.
-   * {@code logLength} is its expected size.
+   *
+   * @param byteCount the expected size of the answer
+   * @param baseVersion if positive, the executor has the log up to this version, which has {@code
+   *     baseLength} bytes
    */
-  record LogRequest(String objectId, long minEpoch, long minVersion, long logLength) {}
+  record LogRequest(
+      String objectId,
+      long minEpoch,
+      long minVersion,
+      long byteCount,
+      long baseVersion,
+      long baseLength) {
+    /** Returns false for a late answer to an earlier request. */
+    public boolean isAnsweredBy(LogPart part) {
+      return isReachedBy(part.image().header().epoch(), part.image().header().version())
+          && (part.baseVersion() == 0 || part.baseVersion() == baseVersion);
+    }
+
+    public boolean isReachedBy(long epoch, long version) {
+      return epoch >= minEpoch && version >= minVersion;
+    }
+  }
+
+  /** The part of a log that follows {@code baseVersion}, or the whole log if that is 0. */
+  record LogPart(ObjectImage image, long baseVersion) {}
 
   @Tag(90)
   record ReadLogs(long requestId, List<LogRequest> logs) implements ReplicaMessage {}
@@ -23,8 +45,7 @@ public sealed interface ReplicaMessage extends Message {
   record LogPrefix(long requestId, byte[] segment) implements ReplicaMessage {}
 
   @Tag(92)
-  record Logs(long requestId, List<ObjectImage> objects, boolean isLast)
-      implements ReplicaMessage {}
+  record Logs(long requestId, List<LogPart> parts, boolean isLast) implements ReplicaMessage {}
 
   /** The node has no replica of the shard, or that replica is behind or has failed. */
   @Tag(93)

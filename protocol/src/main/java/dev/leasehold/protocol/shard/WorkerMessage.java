@@ -27,11 +27,36 @@ public sealed interface WorkerMessage extends Message {
    */
   long LINK_LEASE_ID = 0;
 
+  /** Both sides give up a copy that is not prepared within this time. */
+  long PREPARATION_TIMEOUT_NANOS = 20_000_000_000L;
+
+  /**
+   * How long a prepared copy waits for its grant. It outlasts the time from a suspicion to the
+   * expiry.
+   */
+  long COPY_RETENTION_NANOS = 5_000_000_000L;
+
   record Lease(String objectId, long epoch) {}
 
-  record GrantedObject(ObjectHeader header, long logLength) {}
+  /** {@code logStartVersion} is a {@link LogPosition#startVersion}. */
+  record GrantedObject(ObjectHeader header, long logLength, long logStartVersion) {
+    public LogPosition toLogPosition() {
+      return new LogPosition(header.objectId(), header.version(), logLength, logStartVersion);
+    }
+  }
 
-  record MoveRequest(String objectId, String peerId) {}
+  /** Names the executor of {@code peerId} as the destination, or any other if that is null. */
+  record MoveRequest(String objectId, @Nullable String peerId) {}
+
+  /** Why an executor prepares copies. */
+  enum Purpose {
+    /** The owner is still running. It releases the object after a {@link Prepared}. */
+    MOVE,
+    /** The owner's lease is likely to expire. */
+    FAILOVER,
+    /** The object has no owner, and its acquisition is being committed. */
+    ACQUISITION
+  }
 
   /**
    * One executor's part of a {@link Renew}.
@@ -131,15 +156,25 @@ public sealed interface WorkerMessage extends Message {
 
   /**
    * Leader to executor: new leases, each before the first delivery under it. A grant replaces any
-   * activation with a lower epoch. The executor reads the logs from any replica, unless it has
-   * preloaded the granted versions.
+   * activation with a lower epoch. The executor reads from any replica what its copies lack.
    */
   @Tag(17)
   record Grant(List<GrantedObject> objects) implements WorkerMessage {}
 
-  /** Leader to executor: these objects are likely to be granted soon. It confers no lease. */
+  /**
+   * Leader to executor: load copies of these objects, which are likely to be granted. It confers no
+   * lease.
+   */
   @Tag(50)
-  record Preload(List<ReplicaMessage.LogRequest> logs) implements WorkerMessage {}
+  record Prepare(List<LogPosition> logs, Purpose purpose) implements WorkerMessage {}
+
+  /** Executor to leader: answers a {@link Prepare} of a {@link Purpose#MOVE}. */
+  @Tag(140)
+  record Prepared(List<String> readyIds, List<String> declinedIds) implements WorkerMessage {}
+
+  /** Leader to executor: end these leases, with a record that has {@link ObjectFlags#RELEASE}. */
+  @Tag(141)
+  record Release(List<Lease> leases) implements WorkerMessage {}
 
   /** Leader to executor: discard the activation if it has this epoch. */
   @Tag(19)
@@ -178,16 +213,11 @@ public sealed interface WorkerMessage extends Message {
   @Tag(23)
   record SettingsChanged(WorldSettings settings) implements WorkerMessage {}
 
-  /**
-   * Leader to executor: release {@code objectIds}, and {@code objectCount} more objects that are
-   * cheap to move.
-   */
+  /** Leader to executor: send {@link MoveRequests} for {@code objectCount} objects. */
   @Tag(24)
-  record Shed(List<String> objectIds, int objectCount) implements WorkerMessage {}
+  record Shed(int objectCount) implements WorkerMessage {}
 
-  /**
-   * Executor to leader: the leader may {@link Shed} each object, and grant it to its peer's owner.
-   */
+  /** Executor to leader: the leader may move these objects. It refuses without an answer. */
   @Tag(70)
   record MoveRequests(List<MoveRequest> requests) implements WorkerMessage {}
 

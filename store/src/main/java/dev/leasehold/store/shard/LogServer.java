@@ -14,7 +14,9 @@ import dev.leasehold.transport.EventLoop;
 import dev.leasehold.transport.Link;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -81,7 +83,7 @@ final class LogServer {
       boolean isCurrent = true;
       for (ReplicaMessage.LogRequest log : request.logs()) {
         StoredObject object = objects.load(keys, selected.size());
-        isCurrent &= object.getEpoch() >= log.minEpoch() && object.getVersion() >= log.minVersion();
+        isCurrent &= log.isReachedBy(object.getEpoch(), object.getVersion());
         selected.add(object);
       }
       if (isCurrent) {
@@ -93,9 +95,27 @@ final class LogServer {
     }
 
     private void startTransfer(List<StoredObject> selected) {
-      if (budget.canCopyLogs(selected.stream().mapToLong(StoredObject::getLogLength).sum())) {
-        new Transfer(request.requestId(), client, objects.readPartialImages(selected))
-            .requestNextFrame();
+      List<StoredObject> whole = new ArrayList<>(selected.size());
+      Map<String, ReplicaMessage.LogRequest> tailRequests = new LinkedHashMap<>();
+      long byteCount = 0;
+      for (int index = 0; index < selected.size(); index++) {
+        StoredObject object = selected.get(index);
+        ReplicaMessage.LogRequest log = request.logs().get(index);
+        if (log.baseVersion() > 0 && object.getLogPosition().extendsVersion(log.baseVersion())) {
+          tailRequests.put(object.id, log);
+          byteCount += object.getLogLength() - log.baseLength();
+        } else {
+          whole.add(object);
+          byteCount += object.getLogLength();
+        }
+      }
+      if (budget.canCopyLogs(byteCount)) {
+        List<ObjectLogs.PartialImage> images = new ArrayList<>(selected.size());
+        tailRequests.forEach(
+            (objectId, log) ->
+                images.add(objects.readPartialImage(objects.load(objectId), log.baseLength())));
+        images.addAll(objects.readPartialImages(whole));
+        new Transfer(request.requestId(), client, images, tailRequests).requestNextFrame();
       } else {
         client.send(new ReplicaMessage.Refusal(request.requestId()));
       }
@@ -121,11 +141,21 @@ final class LogServer {
     private final SendWindow window;
     private final long copiedBytes;
 
+    /** By object ID, for the first images. */
+    private final Map<String, ReplicaMessage.LogRequest> tailRequests;
+
+    private boolean hasReadTails;
+
     // The part of the first image that was sent.
     private int sentSegmentCount;
     private long sentBytes;
 
-    Transfer(long requestId, Link client, List<ObjectLogs.PartialImage> images) {
+    Transfer(
+        long requestId,
+        Link client,
+        List<ObjectLogs.PartialImage> images,
+        Map<String, ReplicaMessage.LogRequest> tailRequests) {
+      this.tailRequests = tailRequests;
       this.requestId = requestId;
       this.client = client;
       this.images = new ArrayDeque<>(images);
@@ -147,6 +177,7 @@ final class LogServer {
 
     private void sendFrame() {
       try {
+        readTails();
         if (!images.isEmpty() && images.getFirst().countLogBytes() > MAX_FRAME_BYTES) {
           sendSegments();
         } else {
@@ -158,6 +189,22 @@ final class LogServer {
         images.clear();
       }
       loop.execute(this::finishFrame);
+    }
+
+    private void readTails() {
+      for (int count = hasReadTails || tailRequests.isEmpty() ? 0 : images.size();
+          count > 0;
+          count--) {
+        ObjectLogs.PartialImage image = images.removeFirst();
+        ReplicaMessage.LogRequest log = tailRequests.get(image.header().objectId());
+        images.addLast(log == null ? image : image.readSuffix(view, log.baseLength()));
+      }
+      hasReadTails = true;
+    }
+
+    private ReplicaMessage.LogPart createPart(ObjectImage image) {
+      ReplicaMessage.LogRequest log = tailRequests.get(image.header().objectId());
+      return new ReplicaMessage.LogPart(image, log == null ? 0 : log.baseVersion());
     }
 
     private void sendSegments() {
@@ -172,16 +219,18 @@ final class LogServer {
         sentBytes = 0;
         client.send(
             new ReplicaMessage.Logs(
-                requestId, List.of(new ObjectImage(part.header(), List.of())), images.isEmpty()));
+                requestId,
+                List.of(createPart(new ObjectImage(part.header(), List.of()))),
+                images.isEmpty()));
       }
     }
 
     private void sendWholeImages() {
-      List<ObjectImage> frame = new ArrayList<>();
+      List<ReplicaMessage.LogPart> frame = new ArrayList<>();
       long freeBytes = MAX_FRAME_BYTES;
       while (!images.isEmpty() && images.getFirst().countLogBytes() <= freeBytes) {
-        frame.add(images.removeFirst().readImage(view));
-        freeBytes -= frame.getLast().countLogBytes();
+        frame.add(createPart(images.removeFirst().readImage(view)));
+        freeBytes -= frame.getLast().image().countLogBytes();
       }
       client.send(new ReplicaMessage.Logs(requestId, frame, images.isEmpty()));
     }

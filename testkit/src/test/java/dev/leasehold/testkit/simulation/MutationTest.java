@@ -306,8 +306,8 @@ class MutationTest {
         FailoverTest.class,
         "ignoresPreloadedLogThatALateBatchHasOutdated",
         "count after the failover",
-        WORKER + "executor/LogLoader.java",
-        Map.of("copy.version() == granted.version()", "true"));
+        WORKER + "executor/ObjectCopy.java",
+        Map.of("version == position.version()", "true"));
   }
 
   @Test
@@ -575,7 +575,7 @@ class MutationTest {
           awaitsACommitAfterAGrant # first local messages # ActivationTable # MessageOrder.awaitRedelivery(activation); # ''
           awaitsACommitOnANewLink # first local messages # ShardRegistration # activations.forEach(MessageOrder::awaitRedelivery); # ''
           runsCalleeOnTheActiveRelease # releases # LocalDelivery # target.isBoundTo(releases.getActiveNumber()) # true
-          logsMessagesDirectlyAfterAFailover # local messages in recovery # LocalDelivery # activation.getRecovery() == null # true
+          logsMessagesDirectlyAfterAFailover # local messages in recovery # LocalDelivery # (sender.getRecoveryFlags() | target.getRecoveryFlags()) # 0
           replaysHandlerThatReadAFailureWithAnUnpairedSurrogate # replayed handler # Turn # message.toDelivered() # message
           limitsTheTurnsOfAGroup # local messages # LocalDelivery # turnCount < MAX_TURN_COUNT # true
           limitsTheSizeOfAGroup # local messages # LocalDelivery # group.getByteCount() < MAX_BYTES # true
@@ -627,7 +627,7 @@ class MutationTest {
       textBlock =
           """
           limitsTheRateOfMoves # AffinityTracker # creditCount >= REQUESTS_PER_MOVE # true
-          keepsExecutorsBalancedAroundOnePopularPeer # AffinityMoves # COUNT_TOLERANCE = 0.1 # COUNT_TOLERANCE = 10
+          keepsExecutorsBalancedAroundOnePopularPeer # MoveRequests # COUNT_TOLERANCE = 0.1 # COUNT_TOLERANCE = 10
           movesNoObjectWithoutADominantPeer # AffinityTracker # hash == sender.peerHash # true
           movesNoObjectThatOthersCall # AffinityTracker # target.peerStreak = 0; # ''
           """)

@@ -225,8 +225,8 @@ class TimeShareTest extends ScriptedClusterTestBase {
 
   @Test
   @ExpectedToFail(value = "journal/bugs/0.4.0/execution.md", withExceptions = AssertionError.class)
-  void eightfoldOverloadByChainsOfAnotherExecutorFailsNoOtherMethod() {
-    assertThat(runRemoteChains(Duration.ofMillis(5), 3_000))
+  void tenfoldOverloadByChainsOfAnotherExecutorFailsNoOtherMethod() {
+    assertThat(runRemoteChains(Duration.ofMillis(4), 3_000))
         .map(this::awaitOutcome)
         .containsOnly("null");
   }

@@ -75,6 +75,9 @@ final class Activation extends SchedulerEntry {
   boolean isPeerLocal;
   @Nullable String dominantPeerId;
 
+  /** Belongs to {@link OutgoingMoves}. */
+  long nextMoveRequestNanos;
+
   private @Nullable ObjectLog log;
   private boolean isLogUnusable;
   private boolean isDeactivationRequested;
@@ -133,7 +136,16 @@ final class Activation extends SchedulerEntry {
   /** Null until a client's call has been delayed. */
   private @Nullable OverloadDetector overload;
 
+  /** Null unless the object was in a probe, or has lost several leases in a row. */
   private CrashLoopDetector.@Nullable Recovery recovery;
+
+  /**
+   * {@link ObjectFlags#RECOVERING} shortly after any lost lease, else 0. Turns use it only in
+   * arithmetic: a branch would first be taken in a failover, and invalidate their machine code
+   * then.
+   */
+  private int recoveryFlags;
+
   private long heapBytes;
 
   /** See {@link ObjectFlags#UNUSED_FEED}. */
@@ -166,6 +178,9 @@ final class Activation extends SchedulerEntry {
     isFreshImport = exists() && releaseNumber == 0;
     hasRecordedOpenWork = (header.flags() & ObjectFlags.OPEN_WORK) != 0;
     recovery = CrashLoopDetector.createRecovery(header);
+    recoveryFlags =
+        quarantine == null ? Math.min(header.failureCount(), 1) * ObjectFlags.RECOVERING : 0;
+    nextMoveRequestNanos = nowNanos;
     tickNotBeforeNanos = nowNanos;
     outageGraceEndNanos = nowNanos;
     lastUseNanos = nowNanos;
@@ -366,6 +381,7 @@ final class Activation extends SchedulerEntry {
         | (blockingFailure != null && quarantine == null && !isBindingOutdated
             ? ObjectFlags.MIGRATION_FAILED
             : 0)
+        | recoveryFlags
         | (recovery == null ? 0 : recovery.getRecordFlags());
   }
 
@@ -671,8 +687,13 @@ final class Activation extends SchedulerEntry {
 
   /** Records that the object has outlived the failover that brought it here. */
   void endRecovery() {
-    checkState(recovery != null, "end its recovery");
+    checkState(recoveryFlags != 0, "end its recovery");
     recovery = null;
+    recoveryFlags = 0;
+  }
+
+  int getRecoveryFlags() {
+    return recoveryFlags;
   }
 
   // Heap; see MemoryBudget.

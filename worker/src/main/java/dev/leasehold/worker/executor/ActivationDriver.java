@@ -260,6 +260,7 @@ final class ActivationDriver implements Scheduler.Tasks {
 
   private void loadActivation(Activation activation) {
     activation.registration.getActivations().loadActivation(activation);
+    crashLoops.beginRecovery(activation);
     logLimit.restoreGracePeriod(activation);
     SessionHooks.scheduleConnectionChecks(activation);
     clock.refresh();
@@ -334,9 +335,7 @@ final class ActivationDriver implements Scheduler.Tasks {
         && !activation.isLogUnusable()) {
       saveTickInterval(activation);
     }
-    if (isFirstBinding && activation.isTicking() && activation.getRecovery() != null) {
-      context.metrics().lastRecoveryMillis.lazySet(clock.getWallTimeMillis());
-    }
+
     return true;
   }
 
@@ -439,8 +438,7 @@ final class ActivationDriver implements Scheduler.Tasks {
             : turns.getScheduleDelayMillis(activation);
     scheduler.wakeAfter(activation, Math.min(workDelayMillis, maintenanceDelayMillis));
     crashLoops.endVisit(activation);
-    if (activation.dominantPeerId != null
-        && activation.registration.getActivations().isCheapToMove(activation)) {
+    if (activation.dominantPeerId != null) {
       activation.registration.affinity.requestMove(activation);
     }
   }

@@ -13,6 +13,7 @@ import dev.leasehold.protocol.shard.TurnInput;
 import dev.leasehold.protocol.shard.UnloggedOutput;
 import dev.leasehold.protocol.shard.WorkerMessage;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -20,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  * Decodes deliveries into their mailboxes.
  */
 final class ActivationTable {
-  private static final long MAX_SHED_LOG_BYTES = 256 << 10;
 
   private final ShardRegistration registration;
   private final TurnClock clock;
@@ -85,6 +84,10 @@ final class ActivationTable {
     return activations.guessEntry(idHash);
   }
 
+  Collection<Activation> listActivations() {
+    return activations.values();
+  }
+
   void forEach(Consumer<Activation> action) {
     activations.values().forEach(action);
   }
@@ -137,7 +140,7 @@ final class ActivationTable {
     MessageOrder.awaitRedelivery(activation);
     admission.applyTypeThrottle(activation);
     releases.activateRelease(header.release());
-    markFailoverStep(activation, FailoverStep.GRANT_RECEIVED);
+
     return activation;
   }
 
@@ -146,13 +149,6 @@ final class ActivationTable {
     activation.markRunnable(clock.getNanoTime());
     tickingCount += activation.isTicking() ? 1 : 0;
     metrics.activations.increment();
-    markFailoverStep(activation, FailoverStep.LOADED);
-  }
-
-  private void markFailoverStep(Activation activation, FailoverStep step) {
-    if (activation.getRecovery() != null) {
-      metrics.timeline.markStep(step, clock.getWallTimeMillis());
-    }
   }
 
   void discardActivation(Activation activation) {
@@ -237,24 +233,13 @@ final class ActivationTable {
     }
   }
 
-  void shedActivations(WorkerMessage.Shed shed) {
-    forEachActive(shed.objectIds(), this::requestDeactivation);
-    int deactivatedCount = requestDeactivations(shed.objectCount(), this::isCheapToMove);
-    requestDeactivations(
-        shed.objectCount() - deactivatedCount, activation -> !activation.isLoaded());
-  }
-
-  /**
-   * Deactivates up to {@code objectCount} activations that match {@code filter}; returns how many.
-   */
-  int requestDeactivations(int objectCount, Predicate<Activation> filter) {
-    List<Activation> chosen =
-        activations.values().stream()
-            .filter(activation -> !activation.isDeactivationRequested() && filter.test(activation))
-            .limit(objectCount)
-            .toList();
-    chosen.forEach(this::requestDeactivation);
-    return chosen.size();
+  /** Makes the next visit end {@code lease}, if it is still held. */
+  void releaseLease(WorkerMessage.Lease lease) {
+    Activation activation = activations.get(lease.objectId());
+    if (activation != null && activation.epoch == lease.epoch()) {
+      activation.requestDeactivation();
+      scheduler.wakeNow(activation);
+    }
   }
 
   private void acceptDelivery(Delivery delivery) {
@@ -349,28 +334,5 @@ final class ActivationTable {
         ObjectRequest.CODEC.decode(payload),
         payload.length,
         clock.getNanoTime());
-  }
-
-  boolean isCheapToMove(Activation activation) {
-    return activation.isLoaded()
-        && !CrashLoopDetector.isProbing(activation)
-        && activation.cost.getHotLoad(clock.getUptimeMillis()) == 0
-        && !activation.mailbox.hasRunnableInput()
-        && !activation.getLog().hasOpenWork()
-        && activation.getLog().getLogBytes() < MAX_SHED_LOG_BYTES;
-  }
-
-  private void requestDeactivation(Activation activation) {
-    activation.requestDeactivation();
-    scheduler.wakeNow(activation);
-  }
-
-  private void forEachActive(List<String> objectIds, Consumer<Activation> action) {
-    for (String objectId : objectIds) {
-      Activation activation = activations.get(objectId);
-      if (activation != null) {
-        action.accept(activation);
-      }
-    }
   }
 }

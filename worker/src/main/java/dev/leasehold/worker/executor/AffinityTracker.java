@@ -52,7 +52,7 @@ final class AffinityTracker {
     }
   }
 
-  /** Call this when {@code activation}, which has a dominant peer, is cheap to move. */
+  /** Call this when {@code activation} has a dominant peer. */
   void requestMove(Activation activation) {
     String peerId = requireNonNull(activation.dominantPeerId);
     activation.dominantPeerId = null;

@@ -49,22 +49,19 @@ final class CrashLoopDetector {
     QUEUED,
     COMMITTING_MARK,
     RUNNING,
-    /** No probe is needed, or it is over. */
+    /** The probe is over. */
     UNRESTRICTED
   }
 
-  /** The progress of an activation that follows a lease expiry. */
+  /** The progress of an activation that needs a probe. */
   static final class Recovery {
     private boolean isMarked;
     private boolean wasDelayed;
     private Stage stage = Stage.UNMARKED;
     private int visitCount;
 
-    /** Valid in the stage {@code UNRESTRICTED}, from the first turn on. */
-    private @Nullable Long endNanos;
-
     int getRecordFlags() {
-      return ObjectFlags.RECOVERING | (isMarked ? ObjectFlags.PROBING : 0);
+      return isMarked ? ObjectFlags.PROBING : 0;
     }
   }
 
@@ -91,32 +88,41 @@ final class CrashLoopDetector {
   }
 
   static @Nullable Recovery createRecovery(ObjectHeader header) {
-    if (header.failureCount() == 0 || header.quarantine() != null) {
+    boolean isMarked = (header.flags() & ObjectFlags.PROBING) != 0;
+    if ((!isMarked && header.failureCount() <= 1)
+        || header.failureCount() == 0
+        || header.quarantine() != null) {
       return null;
     }
     Recovery recovery = new Recovery();
-    recovery.isMarked = (header.flags() & ObjectFlags.PROBING) != 0;
-    if (header.failureCount() == 1 && !recovery.isMarked) {
-      recovery.stage = Stage.UNRESTRICTED;
-    }
+    recovery.isMarked = isMarked;
     return recovery;
+  }
+
+  /** Call it when {@code activation} has loaded. */
+  void beginRecovery(Activation activation) {
+    if (activation.getRecoveryFlags() == 0) {
+      return;
+    }
+
+    if (activation.isTicking()) {
+      context.metrics().lastRecoveryMillis.lazySet(clock.getWallTimeMillis());
+    }
+    if (activation.getRecovery() == null) {
+      scheduleRecoveryEnd(activation);
+    }
+  }
+
+  private void scheduleRecoveryEnd(Activation activation) {
+    context.getLoop().schedule(RECOVERY_NANOS, activation::endRecovery);
   }
 
   /** Returns whether {@code activation} may run script. If not, it is woken when it may. */
   boolean admitTurn(Activation activation) {
     Recovery recovery = activation.getRecovery();
-    if (recovery == null) {
-      return true;
-    }
-    if (recovery.stage != Stage.UNRESTRICTED) {
-      return advanceProbe(activation, recovery);
-    }
-    if (recovery.endNanos == null) {
-      recovery.endNanos = clock.getNanoTime() + RECOVERY_NANOS;
-    } else if (clock.getNanoTime() - recovery.endNanos >= 0) {
-      activation.endRecovery();
-    }
-    return true;
+    return recovery == null
+        || recovery.stage == Stage.UNRESTRICTED
+        || advanceProbe(activation, recovery);
   }
 
   static boolean isProbing(Activation activation) {
@@ -169,6 +175,7 @@ final class CrashLoopDetector {
         && (!activation.isQueued() || ++recovery.visitCount >= MAX_PROBE_VISIT_COUNT)) {
       recovery.stage = Stage.UNRESTRICTED;
       recovery.isMarked = false;
+      scheduleRecoveryEnd(activation);
       activation.getSchedule().setProbeCount(0);
       turn.writeRecord(activation, 0);
       if (activation.equals(probeQueue.peekFirst())) {

@@ -2,6 +2,9 @@ package dev.leasehold.worker.executor;
 
 /** A successor's steps in a {@link dev.leasehold.transport.FailoverTimeline}. */
 enum FailoverStep {
+  LOG_REQUESTED,
+  LOG_RECEIVED,
+  COPY_PREPARED,
   GRANT_RECEIVED,
   LOADED
 }

@@ -1,5 +1,7 @@
 package dev.leasehold.worker.executor;
 
+import dev.leasehold.protocol.shard.ObjectFlags;
+
 /**
  * Runs the messages that a turn has sent to objects of its own registration at once, as further
  * turns of its {@link TurnGroup}. A message that cannot run now is logged like any other. See
@@ -40,10 +42,14 @@ final class LocalDelivery {
       boolean canRun =
           turnCount < MAX_TURN_COUNT
               && clock.getNanoTime() - startNanos < MAX_NANOS
-              && canJoinGroup(sender)
+              && sender.quarantine == null
               && canRunAtOnce(local.target())
               && !group.hasLoggedMessageAfter(local.target())
-              && MessageOrder.keepsOrder(sender, local.target(), local.message());
+              && MessageOrder.keepsOrder(
+                  sender,
+                  local.target(),
+                  local.message(),
+                  getMinBatchNumber(sender, local.target()));
       if (canRun && turnCount == 1) {
         group.mergeTurn();
       }
@@ -58,9 +64,13 @@ final class LocalDelivery {
     }
   }
 
-  /** After a failover, a message is logged first, so that a crash is blamed on its receiver. */
-  private static boolean canJoinGroup(Activation activation) {
-    return activation.quarantine == null && activation.getRecovery() == null;
+  /**
+   * After a failover, a message is logged first, so that a crash is blamed on its receiver. The
+   * result then is a batch that is never committed. See {@link Activation#getRecoveryFlags}.
+   */
+  private static long getMinBatchNumber(Activation sender, Activation target) {
+    return (sender.getRecoveryFlags() | target.getRecoveryFlags())
+        * (Long.MAX_VALUE / ObjectFlags.RECOVERING);
   }
 
   /**
@@ -68,7 +78,7 @@ final class LocalDelivery {
    */
   private boolean canRunAtOnce(Activation target) {
     return target.isLoaded()
-        && canJoinGroup(target)
+        && target.quarantine == null
         && target.registration.canRunTurns()
         && target.isBoundTo(releases.getActiveNumber())
         && !target.isAwaitingMigration()

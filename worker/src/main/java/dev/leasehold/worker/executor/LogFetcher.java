@@ -35,7 +35,7 @@ final class LogFetcher {
   interface Receiver {
     boolean isAwaited(LogRequest log);
 
-    void acceptImages(List<ObjectImage> images);
+    void acceptParts(List<ReplicaMessage.LogPart> parts);
   }
 
   private static final class Request {
@@ -96,7 +96,7 @@ final class LogFetcher {
         LogRequest log = queue.removeFirst();
         if (receiver.isAwaited(log)) {
           logs.add(log);
-          byteCount += log.logLength();
+          byteCount += log.byteCount();
         }
       }
       if (!logs.isEmpty()) {
@@ -200,10 +200,15 @@ final class LogFetcher {
 
   private void acceptLogs(ReplicaMessage.Logs logs) {
     Request request = getRequest(logs.requestId());
-    List<ObjectImage> images = new ArrayList<>(logs.objects());
+    List<ReplicaMessage.LogPart> parts = new ArrayList<>(logs.parts());
     if (!request.prefix.isEmpty()) {
-      request.prefix.addAll(images.getFirst().log());
-      images.set(0, new ObjectImage(images.getFirst().header(), List.copyOf(request.prefix)));
+      ReplicaMessage.LogPart first = parts.getFirst();
+      request.prefix.addAll(first.image().log());
+      parts.set(
+          0,
+          new ReplicaMessage.LogPart(
+              new ObjectImage(first.image().header(), List.copyOf(request.prefix)),
+              first.baseVersion()));
       request.prefix.clear();
       request.prefixBytes = 0;
     }
@@ -212,7 +217,7 @@ final class LogFetcher {
       requests.remove(logs.requestId());
     }
     if (!request.isDiscarded) {
-      receiver.acceptImages(images);
+      receiver.acceptParts(parts);
     }
   }
 

@@ -4,14 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.object.log.ObjectLog;
 import dev.leasehold.protocol.codec.DecodingException;
-import dev.leasehold.protocol.codec.Segments;
-import dev.leasehold.protocol.shard.ObjectFlags;
+import dev.leasehold.protocol.shard.LogPosition;
 import dev.leasehold.protocol.shard.ObjectHeader;
-import dev.leasehold.protocol.shard.ObjectImage;
+import dev.leasehold.protocol.shard.ReplicaMessage.LogPart;
 import dev.leasehold.protocol.shard.ReplicaMessage.LogRequest;
 import dev.leasehold.protocol.shard.WorkerMessage;
+import dev.leasehold.protocol.shard.WorkerMessage.Purpose;
 import dev.leasehold.script.HeapGuard;
-import java.util.ArrayDeque;
+import dev.leasehold.transport.Link;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -20,19 +20,20 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds the preloaded and granted logs of one shard until activations take them, and returns their
- * credit. Large frames are decoded off the executor's thread, so that a failover delays no other
- * object.
+ * The destination's side of a handoff. It prepares an {@link ObjectCopy} for each object of one
+ * shard that is announced or granted, holds it until an activation takes it, and returns its
+ * credit. {@link #continueLoad} has the order of the steps.
  */
 final class LogLoader implements LogFetcher.Receiver {
-  /** Outlasts the time from a suspicion to the grant. */
-  private static final long PRELOAD_RETENTION_NANOS = 5_000_000_000L;
-
   /** A smaller frame is decoded in about the time that two thread hand-offs take. */
   private static final int MIN_BACKGROUND_BYTES = 16 << 10;
 
-  /** A large log holds up no small ones, and further threads would take cores from turns. */
-  private static final int MAX_BACKGROUND_TASKS = 2;
+  // After a longer read or replay, the owner has added enough meanwhile to prolong the pause.
+  private static final int MAX_LAST_READ_BYTES = 64 << 10;
+  private static final long MAX_LAST_REPLAY_NANOS = 5_000_000;
+
+  /** Ends the preparation of an object that grows as fast as it is read. */
+  private static final int MAX_READ_COUNT = 8;
 
   private static final long RESERVATION_POLL_NANOS = 20_000_000;
 
@@ -45,26 +46,35 @@ final class LogLoader implements LogFetcher.Receiver {
   private final MemoryBudget memory;
   private final GrantCredit credit;
   private final LogFetcher fetcher;
+  private final CopyPreparer preparer;
+  private final HeapGuard guard;
 
   /** By object ID. */
-  private final Map<String, PendingLog> pendingLogs = new HashMap<>();
+  private final Map<String, Load> loads = new HashMap<>();
 
-  private final ArrayDeque<List<PendingLog>> waitingFrames = new ArrayDeque<>();
-  private int backgroundTaskCount;
+  // The content of the next report to the leader.
+  private final List<String> readyIds = new ArrayList<>();
+  private final List<String> declinedIds = new ArrayList<>();
 
-  /** While {@link #isDecoding}, the background task owns the log and its failure. */
-  private static final class PendingLog {
+  private boolean isRetentionTimerSet;
+
+  private static final class Load {
     final String objectId;
+    ObjectCopy copy;
 
-    /** Null once the log has arrived. */
+    /** The least position that the leader has named. */
+    LogPosition target;
+
+    Purpose purpose = Purpose.ACQUISITION;
+    long expiryNanos;
+
+    /** Not null while a part of the log is awaited. */
     @Nullable LogRequest request;
 
-    /** The header at the replica that sent the log. */
-    @Nullable ObjectHeader header;
-
-    final ArrayDeque<byte[]> encoded = new ArrayDeque<>(0);
-    @Nullable RuntimeException failure;
-    @Nullable ObjectLog decoded;
+    long lastReadBytes;
+    long lastReplayNanos;
+    int readCount;
+    boolean isReported;
 
     // Null until the grant.
     WorkerMessage.@Nullable GrantedObject grant;
@@ -73,11 +83,31 @@ final class LogLoader implements LogFetcher.Receiver {
     long reservedBytes;
     boolean holdsCredit;
     long heapBytes;
+
+    /** While it is set, a background task owns {@link #copy}. */
     boolean isDecoding;
+
+    boolean isQueued;
     boolean isRemoved;
 
-    PendingLog(String objectId) {
-      this.objectId = objectId;
+    Load(LogPosition target) {
+      this.target = target;
+      objectId = target.objectId();
+      copy = new ObjectCopy(objectId);
+    }
+
+    boolean isCurrent() {
+      return grant == null ? copy.hasReached(target) : copy.isGrantedLog(grant);
+    }
+
+    boolean needsAnotherRead() {
+      return readCount < MAX_READ_COUNT
+          && (lastReadBytes > MAX_LAST_READ_BYTES || lastReplayNanos > MAX_LAST_REPLAY_NANOS);
+    }
+
+    /** Returns whether no record is expected to follow those of the copy. */
+    boolean isFinal() {
+      return (grant != null || purpose != Purpose.MOVE) && isCurrent();
     }
   }
 
@@ -86,6 +116,7 @@ final class LogLoader implements LogFetcher.Receiver {
       ExecutorContext context,
       TurnClock clock,
       Scheduler scheduler,
+      ReleaseCache releases,
       MemoryBudget memory,
       GrantCredit credit) {
     this.context = context;
@@ -94,295 +125,396 @@ final class LogLoader implements LogFetcher.Receiver {
     this.memory = memory;
     this.credit = credit;
     fetcher = new LogFetcher(context, shardId, this);
+    preparer = new CopyPreparer(context, clock, scheduler, releases);
+    guard = context.memory()::requireHeap;
   }
 
   LogFetcher getFetcher() {
     return fetcher;
   }
 
-  void acceptPreload(WorkerMessage.Preload preload) {
-    if (!memory.acceptsObjects()) {
-      return;
-    }
-    List<PendingLog> added = new ArrayList<>(preload.logs().size());
-    for (LogRequest request : preload.logs()) {
-      PendingLog previous = pendingLogs.get(request.objectId());
-      if ((previous == null || previous.activation == null)
-          && context.memory().tryReserveLoad(request.logLength(), /* mayExceedBudget= */ false)) {
-        added.add(replaceLog(request.objectId()));
-        added.getLast().reservedBytes = request.logLength();
-        requestLog(added.getLast(), request);
+  void acceptPrepare(WorkerMessage.Prepare prepare) {
+    boolean isMove = prepare.purpose() == Purpose.MOVE;
+    boolean acceptsObjects = memory.acceptsObjects();
+    for (LogPosition position : prepare.logs()) {
+      Load load = loads.get(position.objectId());
+      if (load == null
+          && acceptsObjects
+          && context.memory().tryReserveLoad(position.logLength(), /* mayExceedBudget= */ false)) {
+        load = replaceLoad(position);
+        load.reservedBytes = position.logLength();
+      }
+      if (load != null && load.activation == null) {
+        load.target = position;
+        load.purpose = prepare.purpose();
+        load.isReported = false;
+        load.readCount = 0;
+        retainLoad(
+            load,
+            isMove ? WorkerMessage.PREPARATION_TIMEOUT_NANOS : WorkerMessage.COPY_RETENTION_NANOS);
+        continueLoad(load);
+      } else if (isMove) {
+        declinedIds.add(position.objectId());
+        scheduler.requestSlice();
       }
     }
     fetcher.sendRequests();
-    context.getLoop().schedule(PRELOAD_RETENTION_NANOS, () -> discardUngranted(added));
+    markFailoverStep(prepare.purpose(), FailoverStep.LOG_REQUESTED);
   }
 
   void acceptGrant(WorkerMessage.Grant grant, Function<ObjectHeader, Activation> activate) {
     for (WorkerMessage.GrantedObject granted : grant.objects()) {
       Activation activation = activate.apply(granted.header());
-      PendingLog log = pendingLogs.get(activation.objectId);
-      if (log == null
-          || granted.logLength() == 0
-          || (log.header != null && !isGrantedLog(log.header, granted.header()))) {
-        log = replaceLog(activation.objectId);
-        if (granted.logLength() > 0) {
-          requestGrantedLog(log, granted);
-        }
+      Load load = loads.get(activation.objectId);
+      if (load == null || granted.logLength() == 0) {
+        load = replaceLoad(granted.toLogPosition());
       }
-      log.grant = granted;
-      log.holdsCredit = true;
-      log.activation = activation;
-      continueLoad(log);
+      load.target = granted.toLogPosition();
+      load.grant = granted;
+      load.holdsCredit = true;
+      load.activation = activation;
+      markFailoverStep(load.purpose, FailoverStep.GRANT_RECEIVED);
+      continueLoad(load);
     }
     fetcher.sendRequests();
   }
 
+  boolean hasReport() {
+    return !readyIds.isEmpty() || !declinedIds.isEmpty();
+  }
+
+  void sendReport(Link link) {
+    if (hasReport()) {
+      link.send(new WorkerMessage.Prepared(List.copyOf(readyIds), List.copyOf(declinedIds)));
+      readyIds.clear();
+      declinedIds.clear();
+    }
+  }
+
   /** Drops the copies that the leader of a closed link has announced. */
   void discardUngranted() {
-    discardUngranted(List.copyOf(pendingLogs.values()));
+    List.copyOf(loads.values()).stream()
+        .filter(load -> load.activation == null)
+        .forEach(this::removeLoad);
+    readyIds.clear();
+    declinedIds.clear();
   }
 
   @Override
   public boolean isAwaited(LogRequest request) {
-    PendingLog log = pendingLogs.get(request.objectId());
-    return log != null && request.equals(log.request);
+    Load load = loads.get(request.objectId());
+    return load != null && request.equals(load.request);
   }
 
   @Override
-  public void acceptImages(List<ObjectImage> images) {
-    List<PendingLog> arrived = new ArrayList<>(images.size());
+  public void acceptParts(List<LogPart> parts) {
+    List<Load> arrived = new ArrayList<>(parts.size());
     long frameBytes = 0;
-    for (ObjectImage image : images) {
-      PendingLog log = pendingLogs.get(image.header().objectId());
-      if (log == null || log.request == null) {
+    for (LogPart part : parts) {
+      Load load = loads.get(part.image().header().objectId());
+      if (load == null || load.request == null || !load.request.isAnsweredBy(part)) {
         continue;
       }
-      if (log.grant == null && !memory.acceptsObjects()) {
-        removeLog(log);
-      } else if (log.grant == null || isGrantedLog(image.header(), log.grant.header())) {
-        log.request = null;
-        log.header = image.header();
-        log.encoded.addAll(image.log());
-        setHeapBytes(log, image.countLogBytes());
-        frameBytes += log.heapBytes;
-        arrived.add(log);
-      } else if (log.request.minEpoch() == 0) {
-        // The preload was outdated. A mismatch after the next request means that the lease has
-        // ended.
-        requestGrantedLog(log, log.grant);
+      if (load.grant == null && !memory.acceptsObjects()) {
+        declineLoad(load);
+        continue;
       }
+      load.request = null;
+      if (part.baseVersion() == 0) {
+        load.copy = new ObjectCopy(load.objectId);
+      }
+      load.copy.addPart(part);
+      load.readCount++;
+      load.lastReplayNanos = 0;
+      load.lastReadBytes = part.image().countLogBytes();
+      frameBytes += load.lastReadBytes;
+      updateHeapBytes(load);
+      markFailoverStep(load.purpose, FailoverStep.LOG_RECEIVED);
+      arrived.add(load);
     }
     if (frameBytes >= MIN_BACKGROUND_BYTES) {
-      List<PendingLog> safe = arrived.stream().filter(LogLoader::isSafeToDecode).toList();
-      safe.forEach(log -> log.isDecoding = true);
-      waitingFrames.addLast(safe);
-      startDecoding();
+      decodeInBackground(arrived.stream().filter(LogLoader::isSafeToDecode).toList());
     }
     arrived.forEach(this::continueLoad);
   }
 
   /** Returns the granted log of {@code activation}, or an empty one if that was taken before. */
   ObjectLog takeLog(Activation activation) {
-    PendingLog log = pendingLogs.get(activation.objectId);
-    if (log == null || !activation.equals(log.activation)) {
+    Load load = loads.get(activation.objectId);
+    if (load == null || !activation.equals(load.activation)) {
       return ObjectLog.createEmpty(activation.objectId);
     }
-    parseLog(log);
-    ObjectLog decoded = log.decoded;
-    if (log.reservedBytes > 0) {
-      memory.keepLoadReservation(activation, log.reservedBytes);
-      log.reservedBytes = 0;
+    ObjectCopy copy = load.copy;
+    if (load.reservedBytes > 0) {
+      memory.keepLoadReservation(activation, load.reservedBytes);
+      load.reservedBytes = 0;
     }
-    removeLog(log);
-    if (decoded == null) {
-      throw requireNonNull(log.failure);
-    }
-    String ambiguity =
-        activation.quarantine == null ? decoded.getScript().findStateAmbiguity() : null;
+    removeLoad(load);
+    ObjectLog log = copy.takeLog(guard);
+    markFailoverStep(load.purpose, FailoverStep.LOADED);
+    String ambiguity = activation.quarantine == null ? log.getScript().findStateAmbiguity() : null;
     if (ambiguity != null) {
       // This quarantines the object, which then loads, so that an operator can edit it.
       throw new DecodingException(activation.objectId + " " + ambiguity);
     }
-    return decoded;
-  }
-
-  void discardLogs() {
-    List.copyOf(pendingLogs.values()).forEach(this::removeLog);
-  }
-
-  void discardLog(Activation activation) {
-    PendingLog log = pendingLogs.get(activation.objectId);
-    if (log != null && activation.equals(log.activation)) {
-      removeLog(log);
-    }
-  }
-
-  /**
-   * Returns whether a replica's log at {@code copy} is that of {@code granted}. An import can
-   * change the log of an absent object without a new version, but not while it is leased.
-   */
-  private static boolean isGrantedLog(ObjectHeader copy, ObjectHeader granted) {
-    return copy.version() == granted.version()
-        && ((copy.flags() & ObjectFlags.EXISTS) != 0 || copy.epoch() == granted.epoch());
-  }
-
-  private PendingLog replaceLog(String objectId) {
-    PendingLog log = new PendingLog(objectId);
-    PendingLog previous = pendingLogs.put(objectId, log);
-    if (previous != null) {
-      removeLog(previous);
-    }
     return log;
   }
 
-  private void requestGrantedLog(PendingLog log, WorkerMessage.GrantedObject grant) {
-    ObjectHeader header = grant.header();
-    log.request =
-        new LogRequest(header.objectId(), header.epoch(), header.version(), grant.logLength());
-    releaseReservation(log);
-    if (context.memory().isLarge(grant.logLength())) {
-      requestWhenReserved(log, log.request, context.getLoop().getNanoTime());
-    } else {
-      // The credit bounds these.
-      requestLog(log, log.request);
+  void discardLogs() {
+    List.copyOf(loads.values()).forEach(this::removeLoad);
+  }
+
+  void discardLog(Activation activation) {
+    Load load = loads.get(activation.objectId);
+    if (load != null && activation.equals(load.activation)) {
+      removeLoad(load);
     }
   }
 
-  private void requestWhenReserved(PendingLog log, LogRequest request, long startNanos) {
+  /** Takes the next step of {@code load}. The caller sends the fetcher's requests. */
+  private void continueLoad(Load load) {
+    if (load.isDecoding) {
+      return;
+    }
+    if (load.isRemoved) {
+      // The scheduler's queue may still refer to it.
+      load.copy = new ObjectCopy(load.objectId);
+      load.activation = null;
+      releaseReservation(load);
+      returnCredit(load);
+    } else if (load.request != null) {
+      // acceptParts continues.
+    } else if (load.activation != null) {
+      continueGrantedLoad(load, load.activation, requireNonNull(load.grant));
+    } else if (load.copy.hasFailedWhileOpen()) {
+      declineLoad(load);
+    } else if (!load.isCurrent()) {
+      requestPart(load, createRequest(load, 0));
+    } else if (needsPreparation(load)) {
+      queuePreparation(load);
+    } else if (load.purpose != Purpose.MOVE) {
+      markFailoverStep(load.purpose, FailoverStep.COPY_PREPARED);
+    } else if (load.needsAnotherRead()) {
+      requestPart(load, createRequest(load, 0));
+    } else if (!load.isReported) {
+      load.isReported = true;
+      readyIds.add(load.objectId);
+      retainLoad(load, WorkerMessage.COPY_RETENTION_NANOS);
+      scheduler.requestSlice();
+    }
+  }
+
+  private void continueGrantedLoad(
+      Load load, Activation activation, WorkerMessage.GrantedObject grant) {
+    if (load.copy.hasFailedWhileOpen()) {
+      load.copy = new ObjectCopy(load.objectId);
+    }
+    ObjectHeader header = load.copy.getHeader();
+    if (grant.logLength() == 0 || load.isCurrent()) {
+      scheduler.addActivation(activation);
+    } else if (header == null || header.epoch() < grant.header().epoch()) {
+      requestGrantedLog(load, grant);
+    }
+    // Otherwise the replica has applied the end of this lease, and a revocation follows.
+  }
+
+  private static LogRequest createRequest(Load load, long minEpoch) {
+    long baseVersion = load.copy.getBaseVersion();
+    // A replica that is behind the copy has no tail for it.
+    long minVersion = Math.max(load.target.version(), baseVersion);
+    return baseVersion < load.target.startVersion() || baseVersion == 0
+        ? new LogRequest(load.objectId, minEpoch, minVersion, load.target.logLength(), 0, 0)
+        : new LogRequest(
+            load.objectId,
+            minEpoch,
+            minVersion,
+            Math.max(0, load.target.logLength() - load.copy.getLogLength()),
+            baseVersion,
+            load.copy.getLogLength());
+  }
+
+  private void requestGrantedLog(Load load, WorkerMessage.GrantedObject grant) {
+    LogRequest request = createRequest(load, grant.header().epoch());
+    if (request.baseVersion() == 0) {
+      load.copy = new ObjectCopy(load.objectId);
+      updateHeapBytes(load);
+      releaseReservation(load);
+    }
+    if (request.baseVersion() == 0 && context.memory().isLarge(grant.logLength())) {
+      load.request = request;
+      requestWhenReserved(load, request, context.getLoop().getNanoTime());
+    } else {
+      // The credit bounds these.
+      requestPart(load, request);
+    }
+  }
+
+  private void requestWhenReserved(Load load, LogRequest request, long startNanos) {
     boolean isOverdue = context.getLoop().getNanoTime() - startNanos > RESERVATION_TIMEOUT_NANOS;
-    if (context.memory().tryReserveLoad(request.logLength(), isOverdue)) {
-      log.reservedBytes = request.logLength();
-      requestLog(log, request);
-    } else if (isOverdue && log.activation != null) {
-      log.activation.registration.declineLease(log.activation);
+    if (context.memory().tryReserveLoad(request.byteCount(), isOverdue)) {
+      load.reservedBytes = request.byteCount();
+      requestPart(load, request);
+    } else if (isOverdue && load.activation != null) {
+      load.activation.registration.declineLease(load.activation);
     } else {
       context
           .getLoop()
           .schedule(
               RESERVATION_POLL_NANOS,
               () -> {
-                if (!log.isRemoved && isAwaited(request)) {
+                if (!load.isRemoved && isAwaited(request)) {
                   // Small objects must not wait behind this one.
-                  returnCredit(log);
-                  requestWhenReserved(log, request, startNanos);
+                  returnCredit(load);
+                  requestWhenReserved(load, request, startNanos);
                   fetcher.sendRequests();
                 }
               });
     }
   }
 
-  private void releaseReservation(PendingLog log) {
-    context.memory().releaseLoad(log.reservedBytes);
-    log.reservedBytes = 0;
-  }
-
-  private void requestLog(PendingLog log, LogRequest request) {
-    log.request = request;
+  private void requestPart(Load load, LogRequest request) {
+    load.request = request;
     fetcher.addLog(request);
   }
 
-  private void discardUngranted(List<PendingLog> logs) {
-    logs.stream().filter(log -> log.activation == null && !log.isRemoved).forEach(this::removeLog);
-  }
-
-  private void continueLoad(PendingLog log) {
-    if (log.isDecoding) {
-      return;
-    }
-    if (log.isRemoved) {
-      // The timer of its preload still refers to it.
-      log.encoded.clear();
-      releaseReservation(log);
-      log.decoded = null;
-      log.activation = null;
-      returnCredit(log);
-    } else if (log.activation != null && log.request == null) {
-      scheduler.addActivation(log.activation);
-    }
-  }
-
-  private void startDecoding() {
-    if (backgroundTaskCount == MAX_BACKGROUND_TASKS || waitingFrames.isEmpty()) {
-      return;
-    }
-    backgroundTaskCount++;
-    List<PendingLog> logs = waitingFrames.removeFirst();
-    context
-        .backgroundExecutor()
-        .execute(
-            () -> {
-              try {
-                logs.forEach(this::decodeLog);
-              } finally {
-                context.getLoop().execute(() -> completeDecoding(logs));
-              }
-            });
-  }
-
   /** A log that may end the process must be decoded where a probe or quarantine contains it. */
-  private static boolean isSafeToDecode(PendingLog log) {
-    ObjectHeader header = log.grant != null ? log.grant.header() : requireNonNull(log.header);
+  private static boolean isSafeToDecode(Load load) {
+    ObjectHeader header =
+        load.grant != null ? load.grant.header() : requireNonNull(load.copy.getHeader());
     return header.quarantine() == null && header.failureCount() <= 1;
   }
 
-  /** Sets {@code decoded} or {@code failure}, unless one is set. */
-  private void parseLog(PendingLog log) {
-    if (log.decoded == null && log.failure == null) {
-      try {
-        log.decoded =
-            ObjectLog.load(
-                log.objectId, Segments.drainQueue(log.encoded), context.memory()::requireHeap);
-      } catch (RuntimeException error) {
-        log.failure = error;
-      }
+  /** Scripts are likelier to end the process, so only an activation replays after a failure. */
+  private static boolean needsPreparation(Load load) {
+    ObjectLog log = load.copy.findDecodedLog();
+    return isSafeToDecode(load)
+        && (!load.copy.isStateDecoded()
+            || (log != null
+                && CopyPreparer.needsReplay(log)
+                && requireNonNull(load.copy.getHeader()).failureCount() == 0));
+  }
+
+  private void decodeInBackground(List<Load> selected) {
+    List<Runnable> steps = new ArrayList<>(selected.size());
+    for (Load load : selected) {
+      ObjectCopy copy = load.copy;
+      boolean isFinal = load.isFinal();
+      steps.add(() -> copy.decodeState(guard, isFinal));
+      load.isDecoding = true;
+    }
+    preparer.runInBackground(
+        steps,
+        () -> {
+          for (Load load : selected) {
+            load.isDecoding = false;
+            updateHeapBytes(load);
+            continueLoad(load);
+          }
+          fetcher.sendRequests();
+        });
+  }
+
+  private void queuePreparation(Load load) {
+    if (!load.isQueued) {
+      load.isQueued = true;
+      scheduler.addPreparation(() -> prepareCopy(load));
     }
   }
 
-  private void decodeLog(PendingLog log) {
-    parseLog(log);
-    try {
-      if (log.decoded != null) {
-        log.decoded.getScript().decodeState();
+  /** Runs in a slice, so anything may have happened to {@code load} since it was queued. */
+  private void prepareCopy(Load load) {
+    load.isQueued = false;
+    if (load.isRemoved || load.isDecoding || load.activation != null || load.request != null) {
+      return;
+    }
+    if (!load.copy.isStateDecoded()) {
+      load.copy.decodeState(guard, load.isFinal());
+      updateHeapBytes(load);
+      clock.refresh();
+    } else if (needsPreparation(load)) {
+      ObjectLog log = requireNonNull(load.copy.findDecodedLog());
+      long startNanos = clock.getNanoTime();
+      CopyPreparer.Progress progress =
+          preparer.continueReplay(load.objectId, log, () -> queuePreparation(load));
+      load.lastReplayNanos += clock.getNanoTime() - startNanos;
+      if (progress == CopyPreparer.Progress.WAITING) {
+        return;
+      } else if (progress == CopyPreparer.Progress.FAILED) {
+        declineLoad(load);
+        return;
       }
-    } catch (HeapGuard.FullHeapException error) {
-      log.decoded = null;
-      log.failure = error;
-    } catch (RuntimeException _) {
-      // The executor repeats the failure, and quarantines the object.
+    }
+    continueLoad(load);
+    fetcher.sendRequests();
+  }
+
+  private Load replaceLoad(LogPosition target) {
+    Load load = new Load(target);
+    Load previous = loads.put(target.objectId(), load);
+    if (previous != null) {
+      removeLoad(previous);
+    }
+    return load;
+  }
+
+  private void retainLoad(Load load, long durationNanos) {
+    load.expiryNanos = clock.getNanoTime() + durationNanos;
+    setRetentionTimer();
+  }
+
+  private void setRetentionTimer() {
+    if (!isRetentionTimerSet && !loads.isEmpty()) {
+      isRetentionTimerSet = true;
+      context.getLoop().schedule(WorkerMessage.COPY_RETENTION_NANOS / 10, this::discardExpired);
     }
   }
 
-  private void completeDecoding(List<PendingLog> logs) {
-    clock.refresh();
-    for (PendingLog log : logs) {
-      log.isDecoding = false;
-      if (log.decoded != null && !log.isRemoved) {
-        setHeapBytes(log, log.decoded.estimateHeapBytes());
-      }
-      continueLoad(log);
-    }
-    backgroundTaskCount--;
-    startDecoding();
+  private void discardExpired() {
+    isRetentionTimerSet = false;
+    long nowNanos = context.getLoop().getNanoTime();
+    List.copyOf(loads.values()).stream()
+        .filter(load -> load.activation == null && nowNanos - load.expiryNanos >= 0)
+        .forEach(this::removeLoad);
+    setRetentionTimer();
   }
 
-  private void removeLog(PendingLog log) {
-    pendingLogs.remove(log.objectId, log);
-    log.isRemoved = true;
-    setHeapBytes(log, 0);
-    continueLoad(log);
-  }
-
-  private void setHeapBytes(PendingLog log, long heapBytes) {
-    memory.addBytes(heapBytes - log.heapBytes);
-    log.heapBytes = heapBytes;
-  }
-
-  private void returnCredit(PendingLog log) {
-    if (log.holdsCredit) {
-      credit.returnObject(requireNonNull(log.grant).logLength());
-      log.holdsCredit = false;
+  private void declineLoad(Load load) {
+    if (load.purpose == Purpose.MOVE) {
+      declinedIds.add(load.objectId);
       scheduler.requestSlice();
+    }
+    removeLoad(load);
+  }
+
+  private void removeLoad(Load load) {
+    loads.remove(load.objectId, load);
+    load.isRemoved = true;
+    updateHeapBytes(load);
+    continueLoad(load);
+  }
+
+  private void releaseReservation(Load load) {
+    context.memory().releaseLoad(load.reservedBytes);
+    load.reservedBytes = 0;
+  }
+
+  private void updateHeapBytes(Load load) {
+    long heapBytes = load.isRemoved ? 0 : load.copy.estimateHeapBytes();
+    memory.addBytes(heapBytes - load.heapBytes);
+    load.heapBytes = heapBytes;
+  }
+
+  private void returnCredit(Load load) {
+    if (load.holdsCredit) {
+      credit.returnObject(requireNonNull(load.grant).logLength());
+      load.holdsCredit = false;
+      scheduler.requestSlice();
+    }
+  }
+
+  private void markFailoverStep(Purpose purpose, FailoverStep step) {
+    if (purpose == Purpose.FAILOVER) {
+      context.metrics().timeline.markStep(step, clock.getWallTimeMillis());
     }
   }
 }

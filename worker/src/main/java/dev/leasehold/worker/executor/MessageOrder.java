@@ -40,9 +40,12 @@ final class MessageOrder {
     target.hasBacklog = notice.hasBacklog();
   }
 
-  static boolean keepsOrder(Activation sender, Activation target, ObjectMessage message) {
+  /** Also returns false until batch {@code minBatchNumber} is committed. */
+  static boolean keepsOrder(
+      Activation sender, Activation target, ObjectMessage message, long minBatchNumber) {
     return target.mailbox.wouldRunNext(message)
-        && target.registration.isCommitted(getRequiredBatchNumber(sender, target));
+        && target.registration.isCommitted(
+            Math.max(minBatchNumber, getRequiredBatchNumber(sender, target)));
   }
 
   /**

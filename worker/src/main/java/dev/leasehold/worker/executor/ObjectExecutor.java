@@ -39,9 +39,8 @@ public final class ObjectExecutor implements AutoCloseable {
   private static final Duration FATAL_REPORT_TIMEOUT = Duration.ofSeconds(2);
 
   /**
-   * A drain spreads its deactivations over at most 8 s, so that the shards see which executors
-   * become busy before most objects are placed. In a rolling restart, one of the receivers is a
-   * cold JVM.
+   * A drain spreads its moves over at most 8 s, so that the shards see which executors become busy
+   * before most objects are placed. In a rolling restart, one of the receivers is a cold JVM.
    */
   private static final int DRAIN_ROUND_COUNT = 400;
 
@@ -179,7 +178,7 @@ public final class ObjectExecutor implements AutoCloseable {
     return releases.listLoadedNumbers();
   }
 
-  /** Stops taking objects and deactivates all, paced. Completes when that is committed. */
+  /** Stops taking objects and moves all away, paced. Completes when that is committed. */
   public CompletableFuture<?> drain() {
     loop.execute(
         () -> {
@@ -240,9 +239,8 @@ public final class ObjectExecutor implements AutoCloseable {
     boolean isEmpty = true;
     for (ShardRegistration registration : registrations) {
       registration.beginDrain();
-      ActivationTable activations = registration.getActivations();
-      activations.requestDeactivations(
-          Math.ceilDiv(activations.size(), remainingRoundCount), _ -> true);
+      registration.requestMoves(
+          Math.ceilDiv(registration.getActivations().size(), remainingRoundCount));
       isEmpty &= registration.isDrained();
     }
     int nextCount = isEmpty ? Math.min(emptyRoundCount + 1, DRAIN_EMPTY_ROUND_COUNT) : 0;

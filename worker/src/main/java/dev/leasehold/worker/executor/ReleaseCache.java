@@ -8,6 +8,7 @@ import dev.leasehold.protocol.release.RuntimeTypes;
 import dev.leasehold.protocol.release.TypeManifest;
 import dev.leasehold.script.LoadedRelease;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -41,6 +42,7 @@ final class ReleaseCache {
   private volatile List<Integer> loadedNumbers = List.of();
 
   private final Map<Integer, CompletableFuture<?>> pendingLoads = new HashMap<>();
+  private final Set<Integer> retainedNumbers = new HashSet<>();
   private final Set<Activation> waitingActivations = new LinkedHashSet<>();
   private final Map<ShardRegistration, Runnable> waitingRegistrations = new LinkedHashMap<>();
 
@@ -91,6 +93,14 @@ final class ReleaseCache {
   void runWhenActiveIsLoaded(ShardRegistration registration, Runnable action) {
     waitingRegistrations.put(registration, action);
     resumeRegistrations();
+  }
+
+  /**
+   * Returns whether the release is loaded. If so, it survives the next {@link #unloadOldReleases}.
+   */
+  boolean retainRelease(int number) {
+    retainedNumbers.add(number);
+    return isLoaded(number);
   }
 
   /** Returns the context in which handlers of the release are replayed. */
@@ -209,10 +219,13 @@ final class ReleaseCache {
   /** Closes the releases below the active one, except its base and {@code usedNumbers}. */
   void unloadOldReleases(Set<Integer> usedNumbers) {
     for (int number : List.copyOf(entries.headMap(activeNumber).keySet())) {
-      if (!usedNumbers.contains(number) && number != getBaseNumber()) {
+      if (!usedNumbers.contains(number)
+          && !retainedNumbers.contains(number)
+          && number != getBaseNumber()) {
         requireNonNull(entries.remove(number)).scripts().close();
       }
     }
+    retainedNumbers.clear();
     loadedNumbers = List.copyOf(entries.keySet());
   }
 

@@ -2,6 +2,7 @@ package dev.leasehold.worker.executor;
 
 import dev.leasehold.transport.EventLoop;
 import dev.leasehold.transport.Pacer;
+import java.util.ArrayDeque;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * weight:
  *
  * <ol>
- *   <li>Loading and resuming get as much as all other work.
+ *   <li>Preparing copies, loading and resuming get as much as all other work.
  *   <li>Clients' commands, with the messages that descend from them, get three times as much as
  *       ticks with theirs. A backlog of ticks therefore delays no command, and late ticks catch up
  *       with the time that commands leave.
@@ -57,6 +58,7 @@ final class Scheduler {
       new RunQueue(RunQueue.Kind.CLIENT_MESSAGES, this::runInputs);
   private final RunQueue tickMessages = new RunQueue(RunQueue.Kind.TICK_MESSAGES, this::runInputs);
   private final TickQueues ticks;
+  private final Preparations preparations = new Preparations();
   private final Work clientWork =
       new WeightedShare(clientMessages, MESSAGE_TO_ROOT_TIME_RATIO, commands);
   private final Work allWork;
@@ -79,7 +81,9 @@ final class Scheduler {
     Work tickWork = new WeightedShare(tickMessages, MESSAGE_TO_ROOT_TIME_RATIO, ticks);
     allWork =
         new WeightedShare(
-            new WeightedShare(clientWork, CLIENT_TO_TICK_TIME_RATIO, tickWork), 1, resumptions);
+            new WeightedShare(clientWork, CLIENT_TO_TICK_TIME_RATIO, tickWork),
+            1,
+            new WeightedShare(resumptions, 1, preparations));
     alarms = new Pacer(ALARM_INTERVAL_NANOS, BURST_ALARM_COUNT, loop.getNanoTime());
   }
 
@@ -96,6 +100,12 @@ final class Scheduler {
   void addActivation(Activation activation) {
     activation.allowQueueing();
     wakeNow(activation);
+  }
+
+  /** Runs {@code step}, which works on an {@link ObjectCopy}, in a slice. */
+  void addPreparation(Runnable step) {
+    preparations.steps.addLast(step);
+    requestSlice();
   }
 
   void scheduleInputs(Activation activation) {
@@ -203,6 +213,22 @@ final class Scheduler {
 
   private long getCostNanos(long startNanos) {
     return Math.max(clock.getNanoTime() - startNanos, SLICE_NANOS / MAX_VISITS_PER_SLICE);
+  }
+
+  private final class Preparations implements Work {
+    final ArrayDeque<Runnable> steps = new ArrayDeque<>();
+
+    @Override
+    public boolean isPending() {
+      return !steps.isEmpty();
+    }
+
+    @Override
+    public long runNext() {
+      long startNanos = clock.getNanoTime();
+      steps.removeFirst().run();
+      return getCostNanos(startNanos);
+    }
   }
 
   private void setAlarm() {

@@ -94,7 +94,12 @@ final class ExecutorSelector {
 
   /** Begins a series of choices, for some of {@code waitingCount} objects. */
   Selection beginSelection(long waitingCount) {
-    return new Selection(waitingCount);
+    return new Selection(waitingCount, null);
+  }
+
+  /** As {@link #beginSelection(long)}, for objects that leave {@code source}. */
+  Selection beginSelection(long waitingCount, WorkerSession source) {
+    return new Selection(waitingCount, source);
   }
 
   /** Valid during one task of the sequencer. */
@@ -102,10 +107,12 @@ final class ExecutorSelector {
     private final long nowNanos = term.loop.getNanoTime();
     private final int groupSize;
     private final boolean isBulk;
+    private final @Nullable WorkerSession source;
     private @Nullable WorkerSession groupSession;
     private int remainingCount;
 
-    private Selection(long waitingCount) {
+    private Selection(long waitingCount, @Nullable WorkerSession source) {
+      this.source = source;
       groupSize = Math.clamp(waitingCount / (2L * sessions.size() + 1), 1, MAX_GROUP_SIZE);
       isBulk = waitingCount >= MIN_START_UP_LIMIT;
     }
@@ -114,7 +121,15 @@ final class ExecutorSelector {
      * Chooses an executor that has credit for {@code object}. Returns null if none can take it now.
      */
     @Nullable WorkerSession selectSession(StoredObject object) {
-      boolean needsIdleExecutor = needsIdleExecutor(object);
+      return selectSession(needsIdleExecutor(object));
+    }
+
+    /** As {@link #selectSession(StoredObject)}, to even out the numbers of objects of any size. */
+    @Nullable WorkerSession selectByCount() {
+      return selectSession(/* needsIdleExecutor= */ false);
+    }
+
+    private @Nullable WorkerSession selectSession(boolean needsIdleExecutor) {
       WorkerSession session = needsIdleExecutor ? findBestSession(true) : continueGroup();
       if (session != null) {
 
@@ -161,15 +176,16 @@ final class ExecutorSelector {
         return (rank << Integer.SIZE) + session.loadPermille;
       }
       long excessCount = Math.max(0, session.recentObjectCount + 1 - quota);
-      return (excessCount << Integer.SIZE) + session.getObjectCount() + session.preloadedCount;
+      return (excessCount << Integer.SIZE) + session.getObjectCount();
     }
 
     private boolean canTakeObject(WorkerSession session) {
       return session.isAvailable()
+          && !session.equals(source)
           && !session.isBusy
           && session.hasCredit()
           && (!isBulk
-              || session.getObjectCount() + session.preloadedCount < startUpLimit
+              || session.getObjectCount() < startUpLimit
               || !session.isNewerThan(nowNanos - START_UP_NANOS));
     }
   }

@@ -4,7 +4,6 @@ import dev.leasehold.protocol.shard.WorkerMessage;
 import dev.leasehold.store.group.Leader;
 import dev.leasehold.store.group.ReplicatedLog;
 import dev.leasehold.store.group.StoreTime;
-import dev.leasehold.store.shard.state.Command;
 import dev.leasehold.store.shard.state.Registration;
 import dev.leasehold.store.shard.state.ShardState;
 import java.util.ArrayList;
@@ -48,9 +47,9 @@ final class LeaseMonitor {
   private final LeaderTerm term;
   private final ShardState state;
   private final ReplicatedLog log;
-  private final Proposer proposer;
+
   private final WorkerSessions sessions;
-  private final Preloader preloader;
+  private final Failovers failovers;
   private final long handoverEndNanos;
 
   // Socket threads read these two.
@@ -75,15 +74,14 @@ final class LeaseMonitor {
       LeaderTerm term,
       ShardState state,
       ReplicatedLog log,
-      Proposer proposer,
       WorkerSessions sessions,
-      Preloader preloader) {
+      Failovers failovers) {
     this.term = term;
     this.state = state;
     this.log = log;
-    this.proposer = proposer;
+
     this.sessions = sessions;
-    this.preloader = preloader;
+    this.failovers = failovers;
     lastCheckNanos = term.loop.getNanoTime();
     partitionGraceEndNanos = lastCheckNanos;
     handoverEndNanos = lastCheckNanos + HANDOVER_NANOS;
@@ -248,7 +246,7 @@ final class LeaseMonitor {
         return;
       }
     }
-    preloader.setSuspects(suspects);
+    failovers.setSuspects(suspects);
     for (Registration registration : suspects) {
       LeaseTimer timer = getTimer(registration);
       if (timer.isOverdue() && timer.tryExpire(now)) {
@@ -259,10 +257,7 @@ final class LeaseMonitor {
             timer.isDisconnected() ? "disconnected" : "silent",
             registration.workerName,
             registration.objects.size());
-        term.markFailoverStep(FailoverStep.EXPIRY_PROPOSED);
-        proposer.propose(
-            new Command.Expire(registration.id),
-            _ -> term.markFailoverStep(FailoverStep.EXPIRY_APPLIED));
+        failovers.expireRegistration(registration);
       }
     }
   }

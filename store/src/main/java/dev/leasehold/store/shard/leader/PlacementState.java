@@ -2,7 +2,7 @@ package dev.leasehold.store.shard.leader;
 
 /**
  * An unowned object passes these in order, and may skip any of the first three that follow {@link
- * #NONE}.
+ * #NONE}. An object whose lease is expiring goes straight to {@link #ACQUIRING}.
  */
 enum PlacementState {
   NONE,

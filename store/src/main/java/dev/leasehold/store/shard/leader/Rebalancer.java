@@ -5,7 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * Asks executors to release objects when they have far more than their peers, or are far busier.
+ * Asks executors to move objects away when they have far more than their peers, or are far busier.
  */
 final class Rebalancer {
   private static final long INTERVAL_MILLIS = 500;
@@ -91,7 +91,7 @@ final class Rebalancer {
 
   private static void shedObjects(WorkerSession session, int objectCount) {
     if (objectCount > 0) {
-      session.send(new WorkerMessage.Shed(List.of(), Math.min(objectCount, MAX_OBJECTS_PER_ROUND)));
+      session.send(new WorkerMessage.Shed(Math.min(objectCount, MAX_OBJECTS_PER_ROUND)));
     }
   }
 }

@@ -7,7 +7,6 @@ import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.RuntimeRecord;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
-import dev.leasehold.protocol.shard.WorkerMessage;
 import dev.leasehold.store.group.ReplicatedLog;
 import dev.leasehold.store.shard.state.Command;
 import dev.leasehold.store.shard.state.ImportOrigins;
@@ -240,13 +239,14 @@ final class RequestHandler {
       ShardRequest.MoveObject move, int remainingPolls, Consumer<ShardResponse> callback) {
     StoredObject object = state.objects.load(move.objectId());
     WorkerSession session = queues.findSession(object);
+    WorkerSession destination = placement.findAvailableSession(move.workerName());
     ShardResponse response;
     if (!object.hasAnyFlag(ObjectFlags.EXISTS)) {
       response =
           new ShardResponse.Failure(ErrorCode.NOT_FOUND, "Object " + object.id + " does not exist");
     } else if (session != null && session.registration.workerName.equals(move.workerName())) {
       response = new ShardResponse.Done();
-    } else if (placement.findAvailableSession(move.workerName()) == null) {
+    } else if (destination == null) {
       response =
           new ShardResponse.Failure(
               ErrorCode.UNAVAILABLE,
@@ -259,7 +259,7 @@ final class RequestHandler {
       placement.setRequestedWorker(object.id, move.workerName());
       placement.requestOwner(object.getHandle());
       if (session != null) {
-        session.send(new WorkerMessage.Shed(List.of(object.id), 0));
+        placement.moveObject(object, session, destination);
       }
       term.schedule(MOVE_POLL_NANOS, () -> moveObject(move, remainingPolls - 1, callback));
       return;

@@ -81,6 +81,10 @@ final class ResentBatchGate {
     }
   }
 
+  boolean hasUncommittedBatch(Registration registration) {
+    return getProposedNumber(registration.id) > registration.getLastBatchNumber();
+  }
+
   void removeRegistration(Registration registration) {
     proposedNumbers.remove(registration.id);
   }

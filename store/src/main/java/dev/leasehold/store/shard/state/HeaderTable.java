@@ -47,7 +47,11 @@ public final class HeaderTable {
   private static final int SAVED_END_SEGMENT = 9;
   private static final int SAVED_TIMER_MILLIS = 10;
   private static final int SAVED_AS_RESIDENT = 11;
-  private static final int COLD_WORD_COUNT = 12;
+
+  /** See {@link dev.leasehold.protocol.shard.LogPosition#startVersion}. It is not stored. */
+  private static final int LOG_START_VERSION = 12;
+
+  private static final int COLD_WORD_COUNT = 13;
 
   /** The size of what {@link #captureRows} writes. */
   static final int CAPTURED_BYTES = (HOT_WORD_COUNT + COLD_WORD_COUNT) * Long.BYTES;
@@ -102,6 +106,7 @@ public final class HeaderTable {
     setCold(handle, SNAPSHOT_SEGMENT, row.snapshotSegment());
     setCold(handle, LENGTH_BEFORE_SEGMENT, row.logLength());
     setCold(handle, LENGTH_BEFORE_SNAPSHOT, row.lengthBeforeSnapshot());
+    setLogStartVersion(handle, header.version());
     recordSavedKeys(handle);
   }
 
@@ -199,6 +204,17 @@ public final class HeaderTable {
     }
   }
 
+  /**
+   * Resets the failure count unless {@code recordFlags} has {@link ObjectFlags#RECOVERING}. A
+   * branch would first be taken in a failover, and invalidate the sequencer's machine code then.
+   */
+  void updateFailureCount(int handle, int recordFlags) {
+    replaceFlags(
+        handle,
+        (~recordFlags & ObjectFlags.RECOVERING) * (HAS_FAILURES / ObjectFlags.RECOVERING),
+        0);
+  }
+
   /** Returns the number of the checkpoint that contains, or will contain, the latest change. */
   int getModifiedGeneration(int handle) {
     return getHalf(handle, MODIFIED_GENERATION);
@@ -244,7 +260,18 @@ public final class HeaderTable {
     return getCold(handle, LENGTH_BEFORE_SEGMENT) + getHalf(handle, SEGMENT_LENGTH);
   }
 
-  /** Appends to the log and applies the snapshot bits of {@code recordFlags}. */
+  long getLogStartVersion(int handle) {
+    return getCold(handle, LOG_START_VERSION);
+  }
+
+  void setLogStartVersion(int handle, long version) {
+    setCold(handle, LOG_START_VERSION, version);
+  }
+
+  /**
+   * Appends to the log and applies the snapshot bits of {@code recordFlags}. The header must have
+   * the record's version.
+   */
   void appendLog(int handle, Arena arena, byte[] source, int offset, int length, int recordFlags) {
     if ((recordFlags & ObjectFlags.BEGIN_SNAPSHOT) != 0) {
       endSegment(handle);
@@ -269,6 +296,7 @@ public final class HeaderTable {
           LENGTH_BEFORE_SEGMENT,
           getCold(handle, LENGTH_BEFORE_SEGMENT) - getCold(handle, LENGTH_BEFORE_SNAPSHOT));
       setCold(handle, LENGTH_BEFORE_SNAPSHOT, 0);
+      setLogStartVersion(handle, getVersion(handle));
     }
   }
 

@@ -4,6 +4,7 @@ import dev.leasehold.protocol.shard.ObjectHeader;
 import dev.leasehold.protocol.shard.ObjectImage;
 import dev.leasehold.store.group.StorageView;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Reads the segments of object logs. */
@@ -22,6 +23,26 @@ public final class ObjectLogs {
 
     public long countLogBytes() {
       return storedLength + countTailBytes();
+    }
+
+    /**
+     * Returns the log from {@code offset} on, which must be the start of a record, all in memory.
+     */
+    public PartialImage readSuffix(StorageView view, long offset) {
+      List<byte[]> suffix = new ArrayList<>();
+      int segmentCount = 0;
+      // The lengths of stored segments are not known, so they are read from the first on.
+      long segmentOffset = offset < storedLength ? 0 : storedLength;
+      while (segmentOffset < countLogBytes()) {
+        byte[] segment = readSegments(view, segmentCount++, segmentOffset, 1).log().getFirst();
+        if (segmentOffset + segment.length > offset) {
+          suffix.add(
+              Arrays.copyOfRange(
+                  segment, (int) Math.max(0, offset - segmentOffset), segment.length));
+        }
+        segmentOffset += segment.length;
+      }
+      return new PartialImage(header, 0, 0, suffix);
     }
 
     public ObjectImage readImage(StorageView view) {

@@ -19,8 +19,7 @@ class RebalancerTest {
   void movesObjectsOnlyFromExecutorFarAboveTheMeanLoad() {
     List<WorkerSession> sessions = balanceLoads(400, 400, 400, 400, 700, 900);
 
-    assertThat(messagesByLoad)
-        .containsExactly(Map.entry(900, new WorkerMessage.Shed(List.of(), 10)));
+    assertThat(messagesByLoad).containsExactly(Map.entry(900, new WorkerMessage.Shed(10)));
     assertThat(sessions)
         .filteredOn(session -> session.isBusy)
         .extracting(session -> session.loadPermille)
