@@ -58,6 +58,18 @@ public record ShardMap(long version, List<Range> ranges, boolean usesPartitionKe
         usesPartitionKeys);
   }
 
+  /**
+   * Creates the map of data from before format 5, until the upgrade has decided whether the cluster
+   * uses partition keys. No client routes by it.
+   */
+  public static ShardMap createProvisional(int shardCount) {
+    return new ShardMap(0, createUniform(shardCount, false).ranges(), false);
+  }
+
+  public boolean isProvisional() {
+    return version == 0;
+  }
+
   public int getShardId(String objectId) {
     return ranges
         .get(ranges.size() == 1 ? 0 : findRangeIndex(computeRoutingHash(objectId)))

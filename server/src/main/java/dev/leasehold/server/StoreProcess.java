@@ -14,6 +14,7 @@ import dev.leasehold.protocol.control.NodeStatistics;
 import dev.leasehold.server.logging.LogConfigurator;
 import dev.leasehold.store.StoreNode;
 import dev.leasehold.store.StoreNodeConfig;
+import dev.leasehold.store.migration.Upgrade;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.control.ControlClient;
 import dev.leasehold.transport.control.NodeAgent;
@@ -51,6 +52,7 @@ public final class StoreProcess implements NodeAgent, AutoCloseable {
     InetSocketAddress httpAddress = network.resolveAddress(node.host + ":" + httpPort);
     PrivateFiles.createDirectories(config.dataDirectory());
     Metrics.addRegistry(metrics.getRegistry()); // For the timer of the logs' syncs.
+    Upgrade.checkDataDirectory(config, network, _ -> {});
     store = StoreNode.start(config, network, metrics.getRegistry(), StoreProcess::haltProcess);
 
     Routes routes = new Routes();

@@ -8,6 +8,8 @@ import dev.leasehold.store.group.OutputBudget;
 import dev.leasehold.store.group.StateMachine;
 import dev.leasehold.store.group.StorageView;
 import dev.leasehold.store.group.StoreServer;
+import dev.leasehold.store.migration.LegacyCheckpoints;
+import dev.leasehold.store.migration.UpgradingShard;
 import dev.leasehold.store.node.DataDirectory;
 import dev.leasehold.store.node.MaintenanceRequest;
 import dev.leasehold.store.node.NodeCoordinator;
@@ -129,7 +131,7 @@ public final class StoreNode implements AutoCloseable {
             context.shardId() == Frame.CONTROL_GROUP_ID
                 ? new ControlStateMachine(
                     context.shardMap(), context.routerFactory(), context.isDataLossAccepted(), view)
-                : new Shard(context, view));
+                : UpgradingShard.openShard(context, view));
   }
 
   static StoreNode start(
@@ -180,9 +182,16 @@ public final class StoreNode implements AutoCloseable {
           new GroupHost(
               groupId,
               loop,
-              view -> factory.createStateMachine(context, view),
+              view -> {
+                StateMachine machine = factory.createStateMachine(context, view);
+                if (machine instanceof Shard shard) {
+                  shard.watchShardMap(coordinator::adoptShardMap);
+                }
+                return machine;
+              },
               (view, writer) -> {
                 if (groupId != Frame.CONTROL_GROUP_ID) {
+                  LegacyCheckpoints.convertCheckpoint(view, writer, shardMap.getShardCount());
                   Shard.adaptStorage(context, view, writer);
                 }
               }));

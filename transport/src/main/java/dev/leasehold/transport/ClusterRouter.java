@@ -43,6 +43,7 @@ public final class ClusterRouter implements AutoCloseable {
   private Link.@Nullable Listener controlListener;
   private volatile LinkMessage.@Nullable Welcome cluster;
   private long lastId;
+  private boolean acceptsProvisionalMap;
   private boolean isClosed;
 
   private record Route(StoreConnection store, long term, long linkId, Link link) {}
@@ -76,6 +77,14 @@ public final class ClusterRouter implements AutoCloseable {
   /** Sets the listener for the control group's link. Call it before {@link #start}. */
   public void setControlListener(Link.Listener listener) {
     controlListener = listener;
+  }
+
+  /**
+   * Lets a router that routes no object ID connect during an upgrade. Call it before {@link
+   * #start}.
+   */
+  public void acceptProvisionalMap() {
+    acceptsProvisionalMap = true;
   }
 
   public EventLoop getLoop() {
@@ -336,6 +345,11 @@ public final class ClusterRouter implements AutoCloseable {
             welcome.clusterId(),
             Frame.PROTOCOL_VERSION,
             expectedClusterId);
+        closeConnection();
+        return;
+      }
+      if (welcome.shardMap().isProvisional() && !acceptsProvisionalMap) {
+        // The cluster is being upgraded, or the node has just joined it.
         closeConnection();
         return;
       }

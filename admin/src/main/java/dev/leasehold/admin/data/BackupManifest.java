@@ -87,8 +87,7 @@ public record BackupManifest(
           throw new IOException("%s is damaged: it has shardCount %d".formatted(file, shardCount));
         }
         ((ObjectNode) document)
-            .<ObjectNode>set(
-                "shardMap", JSON.valueToTree(ShardMap.createUniform(shardCount, false)))
+            .<ObjectNode>set("shardMap", JSON.valueToTree(ShardMap.createProvisional(shardCount)))
             .remove("shardCount");
       }
       BackupManifest manifest = JSON.treeToValue(document, BackupManifest.class);

@@ -1,10 +1,13 @@
 package dev.leasehold.admin.data;
 
+import dev.leasehold.protocol.FormatVersions;
 import dev.leasehold.protocol.auth.TokenKey;
 import dev.leasehold.protocol.codec.DecodingException;
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.store.control.ControlStateMachine;
+import dev.leasehold.store.migration.StoredReleases;
+import dev.leasehold.store.migration.UpgradeCheck;
 import dev.leasehold.store.storage.DurableFiles;
 import java.io.DataInputStream;
 import java.io.EOFException;
@@ -45,6 +48,17 @@ public final class BackupReader {
         Frame.CONTROL_GROUP_ID,
         (key, value) -> keys.addAll(ControlStateMachine.readTokenKeys(key, value)));
     return keys;
+  }
+
+  /** Runs {@code check} if the backup has an earlier format. */
+  public void checkUpgrade(UpgradeCheck check) throws IOException {
+    if (manifest.formatVersion() < FormatVersions.BASE_VERSION) {
+      List<ShardResponse.StorageEntry> entries = new ArrayList<>();
+      readEntries(
+          Frame.CONTROL_GROUP_ID,
+          (key, value) -> entries.add(new ShardResponse.StorageEntry(key, value)));
+      check.checkReleases(StoredReleases.decodeEntries(entries));
+    }
   }
 
   /** Passes the keys and values of one group to {@code consumer}, in key order. */

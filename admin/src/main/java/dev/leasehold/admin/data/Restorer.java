@@ -7,7 +7,7 @@ import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.store.StoreNodeConfig;
 import dev.leasehold.store.StoreSeeder;
 import dev.leasehold.store.control.ControlStateMachine;
-import dev.leasehold.store.shard.state.ShardRestore;
+import dev.leasehold.store.migration.LegacyCheckpoints;
 import dev.leasehold.store.storage.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -132,13 +132,16 @@ public final class Restorer {
             try {
               backup.readEntries(
                   groupId,
-                  (key, value) ->
+                  (key, value) -> {
+                    if (groupId == Frame.CONTROL_GROUP_ID) {
                       writer.put(
                           key,
-                          groupId == Frame.CONTROL_GROUP_ID
-                              ? ControlStateMachine.convertBackupEntry(
-                                  key, value, keptKeyIds, nowMillis)
-                              : ShardRestore.convertBackupEntry(key, value, nowMillis)));
+                          ControlStateMachine.convertBackupEntry(
+                              key, value, keptKeyIds, nowMillis));
+                    } else {
+                      LegacyCheckpoints.restoreEntry(key, value, nowMillis, writer::put);
+                    }
+                  });
             } catch (IOException error) {
               throw new UncheckedIOException(error);
             }

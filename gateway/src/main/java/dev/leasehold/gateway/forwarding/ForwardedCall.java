@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.gateway.json.JsonOutput;
-import dev.leasehold.protocol.CallIds;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ObjectRequest;
@@ -51,12 +50,6 @@ final class ForwardedCall {
   /** False while this resend could not have been forwarded, so that it has executed nothing. */
   private boolean sharesAttempts;
 
-  /**
-   * Format version 1 saved call IDs as the client spelled them. An ID that normalization changes is
-   * therefore first looked up in that spelling.
-   */
-  private boolean needsLiteralLookup;
-
   /** Whether the latest attempt is on the open link, and has no verdict yet. */
   private boolean isInFlight;
 
@@ -80,10 +73,7 @@ final class ForwardedCall {
     this.load = load;
     this.submitNanos = nowNanos;
     this.replyConsumer = replyConsumer;
-    String callId = CallIds.normalize(call.key().callId());
-    needsLiteralLookup = !callId.equals(call.key().callId());
-    CallKey key = needsLiteralLookup ? new CallKey(call.key().caller(), callId) : call.key();
-    identity = new Identity(call.objectId(), key, call.digest());
+    identity = new Identity(call.objectId(), call.key().normalize(), call.digest());
   }
 
   FunctionLoad getLoad() {
@@ -187,8 +177,8 @@ final class ForwardedCall {
     return new CallRequest(
         requestId,
         call.objectId(),
-        isLiteralLookup() ? CallMode.LOOKUP : plan.mode(),
-        isLiteralLookup() ? call.key() : identity.key(),
+        plan.mode(),
+        identity.key(),
         call.digest(),
         (int) Math.ceilDiv(getRemainingNanos(nowNanos), NANOS_PER_MILLI),
         planVersion,
@@ -204,15 +194,6 @@ final class ForwardedCall {
       case ObjectRequest.InvokeForGateway invoke -> !invoke.function().equals("open");
       default -> false;
     };
-  }
-
-  /** Returns whether the latest attempt only looked for the client's spelling of the call ID. */
-  boolean isLiteralLookup() {
-    return needsLiteralLookup && plan.mode() != CallMode.READ;
-  }
-
-  void finishLiteralLookup() {
-    needsLiteralLookup = false;
   }
 
   /** Records that the shard answered the attempt. */

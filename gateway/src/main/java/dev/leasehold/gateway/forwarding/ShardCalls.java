@@ -181,12 +181,6 @@ final class ShardCalls {
       call.finishAttempt();
     }
     long nowNanos = loop.getNanoTime();
-    if (call.isLiteralLookup()
-        && (verdict == Verdict.NOT_FOUND || verdict == Verdict.CALL_ID_EXPIRED)) {
-      call.finishLiteralLookup();
-      startAttemptIfPossible(call);
-      return;
-    }
     switch (verdict) {
       case REPLY -> {
         limit.recordAnswer(call, /* isRefusal= */ false, nowNanos);

@@ -313,21 +313,16 @@ class ForwarderTest {
   }
 
   @Test
-  void looksUpLiteralCallIdBeforeUsingNormalizedOne() {
+  void forwardsOnlyTheNormalizedCallId() {
     String uuid = "01a2f3a1-7c30-7b1e-9c55-0e6f3d1c2b4a";
     for (String spelling : List.of('"' + uuid + '"', uuid.toUpperCase(Locale.ROOT))) {
       requests.clear();
       submitWrite(spelling);
       answerLastRequest(Verdict.REPLY);
-      submitWrite(spelling);
-      answerLastRequest(Verdict.NOT_FOUND);
-      loop.advanceMillis(0);
-      answerLastRequest(Verdict.REPLY);
       assertThat(requests)
-          .extracting(request -> request.mode() + " " + request.key().callId())
-          .containsExactly("LOOKUP " + spelling, "LOOKUP " + spelling, "CREATE " + uuid);
+          .map(request -> request.mode() + " " + request.key().callId())
+          .containsExactly("CREATE " + uuid);
     }
-    assertThat(outcomes).hasSize(4).containsOnly("success");
   }
 
   @ParameterizedTest

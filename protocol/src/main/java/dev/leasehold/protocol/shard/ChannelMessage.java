@@ -23,12 +23,6 @@ public sealed interface ChannelMessage extends Message {
     }
   }
 
-  /** Bit {@code i} of {@code bits} stands for sequence number {@code 64 * index + i}. */
-  record BitmapWord(long index, long bits) {}
-
-  /** The sequence numbers below {@code end}, without those in {@code missing}. */
-  record SequenceSet(long end, List<BitmapWord> missing) {}
-
   /**
    * Source to receiver: committed messages in ascending order. A new link starts with the whole
    * outbox.

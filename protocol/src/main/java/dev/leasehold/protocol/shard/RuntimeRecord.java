@@ -9,10 +9,20 @@ import dev.leasehold.protocol.codec.Tag;
 public sealed interface RuntimeRecord {
   String objectId();
 
+  /** Returns this record with any call ID in the spelling under which it is saved. */
+  default RuntimeRecord normalize() {
+    return this;
+  }
+
   /** A call ID that has taken effect, with the reply for its retries. */
   @Tag(0)
   record UsedCallId(String objectId, CallKey key, long digest, byte[] reply)
-      implements RuntimeRecord {}
+      implements RuntimeRecord {
+    @Override
+    public UsedCallId normalize() {
+      return new UsedCallId(objectId, key.normalize(), digest, reply);
+    }
+  }
 
   @Tag(1)
   record DeadLetter(String objectId, long version, byte[] payload) implements RuntimeRecord {}

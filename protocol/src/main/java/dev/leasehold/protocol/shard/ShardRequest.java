@@ -252,4 +252,12 @@ public sealed interface ShardRequest {
    */
   @Tag(82)
   record ImportExpiredPeriods(@Nullable List<CallIdPeriod> periods) implements ShardRequest {}
+
+  /** Asks a shard that is being upgraded whether it has finished its conversion. */
+  @Tag(100)
+  record GetUpgradeReport() implements ShardRequest {}
+
+  /** Asks a shard that is being upgraded for its next chunks to {@code targetShardId}. */
+  @Tag(101)
+  record ReadOutbox(int targetShardId, long firstSequence) implements ShardRequest {}
 }

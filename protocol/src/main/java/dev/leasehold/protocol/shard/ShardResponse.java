@@ -130,4 +130,12 @@ public sealed interface ShardResponse {
   /** The last page has an empty {@code lastKey}. A write may have been applied already. */
   @Tag(81)
   record SegmentWritePage(List<SegmentWrite> writes, byte[] lastKey) implements ShardResponse {}
+
+  /** {@code hasPartitionKeys} tells whether any of the shard's data names an ID with such a key. */
+  @Tag(100)
+  record UpgradeReport(boolean hasPartitionKeys) implements ShardResponse {}
+
+  /** {@code chunks} is empty at the end of the outbox. */
+  @Tag(101)
+  record OutboxPage(List<ChannelMessage.Chunk> chunks) implements ShardResponse {}
 }

@@ -18,18 +18,14 @@ public sealed interface TurnInput {
   @Tag(2)
   record Call(CallKey key, long digest) implements TurnInput {}
 
-  /** Only in records of format version 1: a message, by its position in a channel. */
-  @Tag(3)
-  record ChannelPosition(int sourceShardId, long sequence) implements TurnInput {}
-
   /**
    * A message, by its origin. The ID does not depend on the leader that appended the message, so a
    * resent batch repeats it and a reloaded sender cannot.
    *
    * @param sourceId another shard's ID, or a registration ID plus {@link Frame#MAX_SHARD_COUNT}
-   * @param batchNumber the first sequence number of the envelope, or the registration's batch
-   *     number
-   * @param index counts the targets of the envelope or batch
+   * @param batchNumber the first sequence number of the chunk, or the registration's batch number
+   * @param index counts the targets of the chunk, or all targets of the batch on any shard, so that
+   *     the ID does not depend on the shard map
    */
   @Tag(4)
   record MessageId(long sourceId, long batchNumber, int index) implements TurnInput {}

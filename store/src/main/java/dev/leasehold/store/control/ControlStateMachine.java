@@ -90,6 +90,18 @@ public final class ControlStateMachine implements StateMachine {
         : List.of();
   }
 
+  /** Returns the number of the active release in one entry of a backup, or 0. */
+  public static int readActiveRelease(ShardResponse.StorageEntry entry) {
+    return Arrays.equals(entry.key(), STATE_KEY)
+        ? ControlState.decode(entry.value()).getConfiguration().settings().activeRelease()
+        : 0;
+  }
+
+  /** Returns the release in one entry of a backup, or null. */
+  public static @Nullable Release readRelease(ShardResponse.StorageEntry entry) {
+    return entry.key()[0] == RELEASE_KEY_PREFIX ? RELEASE_CODEC.decode(entry.value()) : null;
+  }
+
   /** Returns the value that a restored cluster stores for one entry of a backup. */
   public static byte[] convertBackupEntry(
       byte[] key, byte[] value, List<String> keptKeyIds, long nowMillis) {
@@ -307,7 +319,7 @@ public final class ControlStateMachine implements StateMachine {
    * Returns the next entry of a backup. The state comes first, and releases are immutable, so the
    * pages need no common cut.
    */
-  List<ShardResponse.StorageEntry> readEntries(byte[] afterKey) {
+  public List<ShardResponse.StorageEntry> readEntries(byte[] afterKey) {
     if (Arrays.compareUnsigned(afterKey, STATE_KEY) < 0) {
       return List.of(new ShardResponse.StorageEntry(STATE_KEY, state.encode()));
     }

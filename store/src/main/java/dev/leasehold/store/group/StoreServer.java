@@ -60,13 +60,24 @@ public final class StoreServer {
 
   /** Tells all clients the addresses of the cluster's store nodes. */
   public void setStoreAddresses(List<String> storeAddresses) {
+    loop.execute(() -> sendWelcome(welcome.shardMap(), storeAddresses));
+  }
+
+  /** Tells all clients the cluster's map, unless they have a later one. */
+  public void updateShardMap(ShardMap shardMap) {
     loop.execute(
         () -> {
-          welcome =
-              new LinkMessage.Welcome(
-                  Frame.PROTOCOL_VERSION, welcome.clusterId(), welcome.shardMap(), storeAddresses);
-          connections.forEach(connection -> Link.create(connection, 0, 0).send(welcome));
+          if (shardMap.version() > welcome.shardMap().version()) {
+            sendWelcome(shardMap, welcome.storeAddresses());
+          }
         });
+  }
+
+  private void sendWelcome(ShardMap shardMap, List<String> storeAddresses) {
+    welcome =
+        new LinkMessage.Welcome(
+            Frame.PROTOCOL_VERSION, welcome.clusterId(), shardMap, storeAddresses);
+    connections.forEach(connection -> Link.create(connection, 0, 0).send(welcome));
   }
 
   /** Returns the latest ping of each worker that reaches this server. */

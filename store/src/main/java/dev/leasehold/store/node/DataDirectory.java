@@ -1,5 +1,7 @@
 package dev.leasehold.store.node;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.leasehold.protocol.FormatVersions;
 import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.codec.Added;
@@ -25,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -64,7 +67,7 @@ public final class DataDirectory implements AutoCloseable {
   private final Set<String> lostNames;
   private volatile boolean isDataLossAccepted;
   private volatile long directoryId;
-  private volatile ShardMap shardMap;
+  private final AtomicReference<ShardMap> shardMap;
 
   record Identity(
       String clusterId,
@@ -118,12 +121,12 @@ public final class DataDirectory implements AutoCloseable {
           root,
           corruptCopies.addCopy(root.resolve(GROUPS_DIRECTORY)));
     }
-    shardMap = readShardMap();
     if (identity == null) {
       raiseDirectoryId(System.currentTimeMillis() << RANDOM_BIT_COUNT);
     } else {
       directoryId = readDirectoryId(root);
     }
+    shardMap = new AtomicReference<>(readShardMap());
     savedMembers = identity == null ? List.of() : readHeapSizes(identity.members());
     if (identity != null) {
       if (identity.formatVersion() > versions.getLatestVersion()) {
@@ -140,7 +143,7 @@ public final class DataDirectory implements AutoCloseable {
     isDataLossAccepted = lostNodes != null;
     lostNames =
         lostNodes == null ? Set.of() : Set.copyOf(LOST_NODES_CODEC.decode(lostNodes).names());
-    DurableFiles.deleteRecursively(getTemporaryDirectory());
+    DurableFiles.deleteRecursively(getTemporaryDirectory(root));
   }
 
   /**
@@ -186,7 +189,7 @@ public final class DataDirectory implements AutoCloseable {
   }
 
   private void requireEveryReplica() throws IOException {
-    for (int groupId : shardMap.listGroupIds()) {
+    for (int groupId : getShardMap().listGroupIds()) {
       if (!ReplicaFiles.hasSnapshot(getReplicaDirectory(groupId))) {
         throw new CorruptDataException(
             getReplicaDirectory(groupId)
@@ -208,17 +211,63 @@ public final class DataDirectory implements AutoCloseable {
     }
   }
 
-  private ShardMap readShardMap() throws IOException {
-    byte[] content =
-        DurableFiles.readChecked(root.resolve(GROUPS_DIRECTORY).resolve(SHARD_MAP_FILE));
-    return content == null
-        ? ShardMap.createUniform(config.shardCount(), false)
-        : SHARD_MAP_CODEC.decode(content);
+  /** Replicas and peers repeat the map of a missing or damaged file. */
+  private ShardMap readShardMap() {
+    try {
+      byte[] content =
+          DurableFiles.readChecked(root.resolve(GROUPS_DIRECTORY).resolve(SHARD_MAP_FILE));
+      if (content != null) {
+        return SHARD_MAP_CODEC.decode(content);
+      }
+    } catch (IOException error) {
+      LOGGER.warn("Cannot read {}: {}", SHARD_MAP_FILE, error.toString());
+    }
+    return ShardMap.createProvisional(config.shardCount());
+  }
+
+  /**
+   * Returns whether {@code newMap} is later than the known one, which it then replaces in memory.
+   */
+  boolean tryRaiseShardMap(ShardMap newMap) {
+    return shardMap
+            .getAndUpdate(known -> newMap.version() > known.version() ? newMap : known)
+            .version()
+        < newMap.version();
+  }
+
+  /** Saves the map if the node has joined its cluster. Joining saves it too. */
+  synchronized void saveShardMap() {
+    try {
+      if (Files.exists(root.resolve(GROUPS_DIRECTORY))) {
+        writeShardMap(root.resolve(GROUPS_DIRECTORY));
+      }
+    } catch (IOException error) {
+      LOGGER.warn("Cannot save {}: {}", SHARD_MAP_FILE, error.toString());
+    }
+  }
+
+  private void writeShardMap(Path directory) throws IOException {
+    DurableFiles.writeChecked(
+        directory.resolve(SHARD_MAP_FILE), SHARD_MAP_CODEC.encode(getShardMap()));
+  }
+
+  /**
+   * Returns whether {@code root} has a node's data that no program of the current format has
+   * opened.
+   */
+  public static boolean hasEarlierFormat(Path root) throws IOException {
+    Identity identity = readIdentity(root);
+    return identity != null && identity.formatVersion() < FormatVersions.BASE_VERSION;
+  }
+
+  /** Returns the directory of a replica of the stopped node in {@code root}. */
+  public static Path resolveReplicaDirectory(Path root, int groupId) {
+    return root.resolve(GROUPS_DIRECTORY).resolve(formatGroupName(groupId));
   }
 
   /** Returns the latest map that this node knows. Thread-safe. */
   public ShardMap getShardMap() {
-    return shardMap;
+    return requireNonNull(shardMap.get());
   }
 
   private static long readDirectoryId(Path root) throws IOException {
@@ -336,7 +385,7 @@ public final class DataDirectory implements AutoCloseable {
     if (Files.exists(root.resolve(GROUPS_DIRECTORY))) {
       writeIdentity(root.resolve(GROUPS_DIRECTORY), members);
     } else {
-      publishGroups(createTemporaryDirectory(), members);
+      publishGroups(createTemporaryDirectory(root), members);
     }
   }
 
@@ -350,10 +399,10 @@ public final class DataDirectory implements AutoCloseable {
     if (Files.exists(root.resolve(GROUPS_DIRECTORY))) {
       throw new IOException(root + " already holds a cluster's data");
     }
-    shardMap = initialMap;
-    Path staging = createTemporaryDirectory();
-    ReplicaPlacement placement = new ReplicaPlacement(shardMap.listGroupIds(), members);
-    for (int groupId : shardMap.listGroupIds()) {
+    shardMap.set(initialMap);
+    Path staging = createTemporaryDirectory(root);
+    ReplicaPlacement placement = new ReplicaPlacement(getShardMap().listGroupIds(), members);
+    for (int groupId : getShardMap().listGroupIds()) {
       List<String> voters = new ArrayList<>(placement.getReplicaNames(groupId));
       if (!voters.contains(config.name())) {
         voters.set(voters.size() - 1, config.name());
@@ -382,7 +431,7 @@ public final class DataDirectory implements AutoCloseable {
   }
 
   private void writeIdentity(Path directory, List<StoreMember> members) throws IOException {
-    DurableFiles.writeChecked(directory.resolve(SHARD_MAP_FILE), SHARD_MAP_CODEC.encode(shardMap));
+    writeShardMap(directory);
     DurableFiles.writeChecked(
         directory.resolve(HEAP_SIZES_FILE),
         HEAP_SIZES_CODEC.encode(
@@ -406,13 +455,13 @@ public final class DataDirectory implements AutoCloseable {
   }
 
   Path getReplicaDirectory(int groupId) {
-    return root.resolve(GROUPS_DIRECTORY).resolve(formatGroupName(groupId));
+    return resolveReplicaDirectory(root, groupId);
   }
 
   /** Deletes a closed replica, leaving all of it or none after a crash. */
   void deleteReplica(int groupId) throws IOException {
     if (Files.exists(getReplicaDirectory(groupId))) {
-      Path deletionDirectory = createTemporaryDirectory();
+      Path deletionDirectory = createTemporaryDirectory(root);
       DurableFiles.moveAtomically(
           getReplicaDirectory(groupId), deletionDirectory.resolve("replica"));
       DurableFiles.deleteRecursively(deletionDirectory);
@@ -423,7 +472,7 @@ public final class DataDirectory implements AutoCloseable {
     return corruptCopies;
   }
 
-  private Path getTemporaryDirectory() {
+  private static Path getTemporaryDirectory(Path root) {
     return root.resolve("staging");
   }
 
@@ -431,8 +480,8 @@ public final class DataDirectory implements AutoCloseable {
    * The result is accessible only to its owner, which protects the token keys in the control
    * group's files.
    */
-  private Path createTemporaryDirectory() throws IOException {
-    return Files.createTempDirectory(Files.createDirectories(getTemporaryDirectory()), "");
+  public static Path createTemporaryDirectory(Path root) throws IOException {
+    return Files.createTempDirectory(Files.createDirectories(getTemporaryDirectory(root)), "");
   }
 
   @Override

@@ -1,12 +1,14 @@
 package dev.leasehold.store.node;
 
 import dev.leasehold.protocol.ShardMap;
+import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.store.StoreNodeConfig;
 import dev.leasehold.store.peer.PeerMessage.NodeStatus;
 import dev.leasehold.store.peer.PeerTransport;
 import dev.leasehold.store.peer.ReplicaStatus;
 import dev.leasehold.store.peer.StoreMember;
 import dev.leasehold.store.replication.ReplicaContext;
+import dev.leasehold.store.shard.state.ShardMetadata;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
@@ -108,11 +110,17 @@ final class MembershipWriter {
                       config.clusterId(),
                       config.shardCount(),
                       membership.getReplicaCount());
+                  ShardMap shardMap =
+                      ShardMap.createUniform(config.shardCount(), /* usesPartitionKeys= */ true);
                   directory.createCluster(
                       members,
-                      ShardMap.createUniform(config.shardCount(), false),
+                      shardMap,
                       context.databaseOptions(),
-                      (_, _) -> {});
+                      (groupId, writer) -> {
+                        if (groupId != Frame.CONTROL_GROUP_ID) {
+                          ShardMetadata.createInitial(shardMap).writeTo(writer);
+                        }
+                      });
                 } else if (!members.equals(savedMembers)) {
                   directory.saveMembers(members);
                 } else {

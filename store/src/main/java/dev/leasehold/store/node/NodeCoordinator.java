@@ -2,6 +2,7 @@ package dev.leasehold.store.node;
 
 import com.alipay.sofa.jraft.error.RaftError;
 import com.google.protobuf.Message;
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.shard.LinkMessage;
 import dev.leasehold.store.StoreNodeConfig;
 import dev.leasehold.store.group.GroupHost;
@@ -28,6 +29,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -72,6 +74,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
   /** The address that a peer last listed for this node's name. */
   private String reportedAddress;
 
+  private final AtomicLong announcedMapVersion = new AtomicLong();
   private volatile boolean isStopped;
   private volatile boolean isReady;
 
@@ -163,6 +166,16 @@ public final class NodeCoordinator implements PeerTransport.Handler {
           new ReplicaSupervisor(context, host, directory, fatalErrorHandler);
       supervisors.put(host.getGroupId(), supervisor);
       ReplicaMetrics.registerMetrics(meterRegistry, supervisor, transport);
+    }
+  }
+
+  /** Saves and announces {@code shardMap} if it is later than this node's. Thread-safe. */
+  public void adoptShardMap(ShardMap shardMap) {
+    if (directory.tryRaiseShardMap(shardMap)) {
+      context.blockingExecutor().execute(directory::saveShardMap);
+    }
+    if (announcedMapVersion.getAndAccumulate(shardMap.version(), Math::max) < shardMap.version()) {
+      servers.forEach(server -> server.updateShardMap(shardMap));
     }
   }
 
@@ -269,6 +282,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
     }
     membership.setAddress(status.name(), status.address());
     membership.mergeMembers(status.members());
+    adoptShardMap(status.shardMap());
     return true;
   }
 
@@ -372,6 +386,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
     Map<String, String> peerAddresses = membership.getPeerAddresses(transport::isConnected);
     diskSpace.startMeasurement();
     reachability = measureReachability();
+    adoptShardMap(directory.getShardMap());
     NodeStatus status = getLocalStatus();
     stopIfReplaced(status);
     status.replicas().forEach(this::updateGroupDisk);

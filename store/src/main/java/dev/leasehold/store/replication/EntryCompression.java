@@ -5,19 +5,17 @@ import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import dev.leasehold.protocol.codec.DecodingException;
+import dev.leasehold.store.migration.Lz4Entries;
 import dev.leasehold.transport.Connection;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import net.jpountz.lz4.LZ4Exception;
-import net.jpountz.lz4.LZ4Factory;
-import net.jpountz.lz4.LZ4SafeDecompressor;
 
 /**
  * The stored and replicated form of a proposal: one Zstandard frame. The leader compresses once,
- * which reduces three disk writes and two network transfers. Formats 1 and 2 have the length (4
- * bytes) and one LZ4 block; no entry is as long as a frame's first bytes would state.
+ * which reduces three disk writes and two network transfers. Any other bytes are {@link
+ * Lz4Entries}.
  */
 final class EntryCompression {
   private static final int FRAME_PREFIX = 0x28B52FFD;
@@ -29,11 +27,6 @@ final class EntryCompression {
   private static final Queue<ZstdCompressCtx> COMPRESSORS = new ConcurrentLinkedQueue<>();
 
   private static final Queue<ZstdDecompressCtx> DECOMPRESSORS = new ConcurrentLinkedQueue<>();
-  private static final LZ4SafeDecompressor DECOMPRESSOR =
-      LZ4Factory.fastestInstance().safeDecompressor();
-
-  /** One byte of an LZ4 block adds at most this many bytes to a match. */
-  private static final long MAX_EXPANSION_FACTOR = 255;
 
   private EntryCompression() {}
 
@@ -76,29 +69,8 @@ final class EntryCompression {
   }
 
   static byte[] decompressEntry(byte[] stored) {
-    int expectedLength = readPrefix(stored);
-    if (expectedLength == FRAME_PREFIX) {
-      return decompressFrame(stored);
-    }
-    if (expectedLength <= 0 || expectedLength > MAX_EXPANSION_FACTOR * stored.length) {
-      throw new DecodingException(
-          "A compressed log entry of "
-              + stored.length
-              + " bytes states the length "
-              + expectedLength);
-    }
-    byte[] entry = new byte[expectedLength];
-    int length;
-    try {
-      length =
-          DECOMPRESSOR.decompress(stored, Integer.BYTES, stored.length - Integer.BYTES, entry, 0);
-    } catch (LZ4Exception error) {
-      throw new DecodingException("A log entry is not a valid LZ4 block", error);
-    }
-    if (length != entry.length) {
-      throw new DecodingException(
-          "A log entry decompressed to " + length + " bytes; expected " + entry.length);
-    }
-    return entry;
+    return readPrefix(stored) == FRAME_PREFIX
+        ? decompressFrame(stored)
+        : Lz4Entries.decompressEntry(stored, readPrefix(stored));
   }
 }

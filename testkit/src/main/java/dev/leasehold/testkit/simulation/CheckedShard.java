@@ -8,6 +8,7 @@ import dev.leasehold.store.group.ReplicatedLog;
 import dev.leasehold.store.group.StateMachine;
 import dev.leasehold.store.group.StorageView;
 import dev.leasehold.store.group.StorageWriter;
+import dev.leasehold.store.migration.UpgradingShard;
 import dev.leasehold.store.shard.Shard;
 import dev.leasehold.store.shard.leader.ShardContext;
 import dev.leasehold.store.shard.state.ShardState;
@@ -41,9 +42,13 @@ final class CheckedShard implements StateMachine {
     SimulatedThread thread = (SimulatedThread) context.loop();
     name = thread.process.name;
     shardMap = context.shardMap();
-    shard = new Shard(context, view);
+    shard = UpgradingShard.openShard(context, view);
     invariants = new StateInvariants(shard.getState());
     thread.setStepListener(shard::checkLeaderInvariants);
+  }
+
+  Shard getShard() {
+    return shard;
   }
 
   @Override

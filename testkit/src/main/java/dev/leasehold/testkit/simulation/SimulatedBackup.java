@@ -77,7 +77,7 @@ final class SimulatedBackup {
         .thenApply(_ -> results.stream().map(CompletableFuture::join).toList());
   }
 
-  private ShardState restoreShard(List<ShardResponse.StorageEntry> entries) {
+  ShardState restoreShard(List<ShardResponse.StorageEntry> entries) {
     return new ShardState(
         new MemoryStorage(entries),
         ShardMap.createUniform(cluster.shards.size(), false),

@@ -23,6 +23,7 @@ import dev.leasehold.store.group.OutputBudget;
 import dev.leasehold.store.group.StateMachine;
 import dev.leasehold.store.group.StorageView;
 import dev.leasehold.store.group.StoreServer;
+import dev.leasehold.store.migration.UpgradingShard;
 import dev.leasehold.store.shard.Shard;
 import dev.leasehold.store.shard.leader.ShardContext;
 import dev.leasehold.store.shard.state.ShardRestore;
@@ -130,6 +131,8 @@ public final class SimulatedCluster {
     }
   }
 
+  private ShardMap initialMap;
+
   /** Counts the input of all store nodes. The simulated network does not wait for it. */
   final InputBudget inputBudget = new InputBudget(1 << 20);
 
@@ -143,6 +146,7 @@ public final class SimulatedCluster {
     scheduler.runFor(startNanos);
     this.world = world;
     this.options = options;
+    initialMap = ShardMap.createUniform(options.shardCount(), /* usesPartitionKeys= */ true);
     random = new SplittableRandom(seed);
     network = new SimulatedNetwork(scheduler, random.split(), options.maxLatencyNanos());
     storeNames =
@@ -172,6 +176,19 @@ public final class SimulatedCluster {
     }
     restored.startNodes(() -> restored.changeSettings(settings.withRestoreTime(nowMillis)));
     return restored;
+  }
+
+  /** Starts only the store nodes, on each shard's committed entries of earlier formats. */
+  static SimulatedCluster upgradeLogs(
+      long seed, SimulatedWorld world, Options options, List<List<byte[]>> logs) {
+    SimulatedCluster cluster = new SimulatedCluster(seed, world, options, 0);
+    cluster.initialMap = ShardMap.createProvisional(logs.size());
+    for (int shardId = 0; shardId < logs.size(); shardId++) {
+      logs.get(shardId).forEach(cluster.shards.get(shardId)::commitBetweenTerms);
+    }
+    cluster.storeNames.forEach(cluster::startNode);
+    cluster.operatorRouter.start();
+    return cluster;
   }
 
   private void startNodes(Supplier<CompletableFuture<?>> settingsPublisher) {
@@ -445,16 +462,21 @@ public final class SimulatedCluster {
 
   private StateMachine createShard(String storeName, ShardContext context, StorageView view) {
     SimulatedGroup group = shards.get(context.shardId());
-    return options.checksState()
-        ? new CheckedShard(
-            context, view, getComparison(context.shardId()), () -> group.getAppliedCount(storeName))
-        : new Shard(context, view);
+    CheckedShard checked =
+        options.checksState()
+            ? new CheckedShard(
+                context,
+                view,
+                getComparison(context.shardId()),
+                () -> group.getAppliedCount(storeName))
+            : null;
+    Shard shard = checked == null ? UpgradingShard.openShard(context, view) : checked.getShard();
+    shard.watchShardMap(requireNonNull(servers.get(storeName))::updateShardMap);
+    return checked == null ? shard : checked;
   }
 
   private void startStore(SimulatedProcess process, Supplier<ClusterRouter> routerFactory) {
-    StoreServer server =
-        new StoreServer(
-            process, "simulation", ShardMap.createUniform(shards.size(), false), storeNames);
+    StoreServer server = new StoreServer(process, "simulation", initialMap, storeNames);
     servers.put(process.name, server);
     FrameClock clock = new FrameClock(process::getNanoTime);
     OutputBudget outputBudget = new OutputBudget(LARGE_HEAP_BYTES);
@@ -462,7 +484,7 @@ public final class SimulatedCluster {
       ShardContext context =
           new ShardContext(
               shardId,
-              ShardMap.createUniform(shards.size(), false),
+              initialMap,
               new SimulatedThread(process),
               task ->
                   process.schedule(

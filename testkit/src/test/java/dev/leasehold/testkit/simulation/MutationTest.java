@@ -176,7 +176,7 @@ class MutationTest {
         FailureSearch.class,
         "differs in [outboxes]",
         SHARD + "state/RemoteSends.java",
-        Map.of("isUnchunked ||", "observer == ShardObserver.NONE ||"));
+        Map.of("outbox.isChunkFull()", "observer == ShardObserver.NONE || outbox.isChunkFull()"));
   }
 
   @Test

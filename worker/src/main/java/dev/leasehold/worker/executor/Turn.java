@@ -175,7 +175,7 @@ final class Turn {
     RecordBuffer record = getRecord();
     boolean isConsumedCall = record.input instanceof TurnInput.Call call && call.key().equals(key);
     ObjectReply.CODEC.write(scratch, reply);
-    record.addReply(isConsumedCall ? null : key, scratch);
+    record.addReply(isConsumedCall ? null : key.normalize(), scratch);
     scratch.truncate(0);
   }
 

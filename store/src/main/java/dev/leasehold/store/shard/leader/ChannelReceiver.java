@@ -137,9 +137,7 @@ final class ChannelReceiver {
       return;
     }
     for (Channel channel : channels) {
-      // The shard's own outbox is on the same disk, and no worker registers before it has drained.
-      if (channel.needsAcknowledgement
-          && (!backpressure.isInboxFull() || channel.equals(channels[term.shardId]))) {
+      if (channel.needsAcknowledgement && !backpressure.isInboxFull()) {
         channel.needsAcknowledgement = false;
         channel.links.forEach(
             link -> link.send(new ChannelMessage.Acknowledgement(channel.committedEnd)));

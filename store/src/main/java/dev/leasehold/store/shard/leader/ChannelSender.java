@@ -45,7 +45,8 @@ final class ChannelSender implements Link.Listener {
   }
 
   boolean hasAllLinks() {
-    return Arrays.stream(channels).allMatch(channel -> channel.link != null);
+    return term.getShardMap().getShardIds().stream()
+        .allMatch(shardId -> shardId == term.shardId || channels[shardId].link != null);
   }
 
   void sendNewChunks(int targetShardId) {
@@ -61,7 +62,7 @@ final class ChannelSender implements Link.Listener {
   }
 
   /** Starts the channel to {@code targetShardId} again on {@code link}. */
-  void setLink(int targetShardId, @Nullable Link link) {
+  private void setLink(int targetShardId, @Nullable Link link) {
     Channel channel = channels[targetShardId];
     channel.link = link;
     channel.acknowledgeFrames(Long.MAX_VALUE);
@@ -85,8 +86,7 @@ final class ChannelSender implements Link.Listener {
   @Override
   public void onMessage(int groupId, Message message) {
     if (message instanceof ChannelMessage.Acknowledgement(long endSequence) && !term.isStopped()) {
-      proposer.propose(
-          new Command.TrimOutbox(groupId, new ChannelMessage.SequenceSet(endSequence, List.of())));
+      proposer.propose(new Command.TrimOutbox(groupId, endSequence));
       channels[groupId].acknowledgeFrames(endSequence);
     }
   }

@@ -104,7 +104,9 @@ final class RequestHandler {
       case ShardRequest.ImportRuntimeRecords imported ->
           proposeForObjects(
               imported.records().stream().map(RuntimeRecord::objectId).toList(),
-              new Command.ImportRuntimeRecords(imported.records(), imported.exportDigest()),
+              new Command.ImportRuntimeRecords(
+                  imported.records().stream().map(RuntimeRecord::normalize).toList(),
+                  imported.exportDigest()),
               callback);
       case ShardRequest.ImportExpiredPeriods imported ->
           proposer.propose(new Command.ImportExpiredPeriods(imported.periods()), callback);
@@ -137,6 +139,10 @@ final class RequestHandler {
       case ShardRequest.ReadCutRuntimeRecords read -> cuts.readRuntimeRecords(read, callback);
       case ShardRequest.ReadCutSegmentWrites read -> cuts.readSegmentWrites(read, callback);
       case ShardRequest.FindQueuedRequest find -> cuts.findQueuedRequest(find, callback);
+      case ShardRequest.GetUpgradeReport _, ShardRequest.ReadOutbox _ ->
+          callback.accept(
+              new ShardResponse.Failure(
+                  ErrorCode.REFUSED, "Shard " + term.shardId + " is not being upgraded"));
       case ShardRequest.ReleaseCut release -> callback.accept(cuts.releaseCut(release.cutId()));
     }
   }
@@ -222,7 +228,7 @@ final class RequestHandler {
   private void proposeForObjects(
       List<String> objectIds, Command command, Consumer<ShardResponse> callback) {
     for (String objectId : objectIds) {
-      if (!ObjectIds.isValid(objectId) || term.getShardMap().getShardId(objectId) != term.shardId) {
+      if (!ObjectIds.isValid(objectId) || !term.getRouting().isLocal(objectId)) {
         callback.accept(
             new ShardResponse.Failure(
                 ErrorCode.INVALID_REQUEST,

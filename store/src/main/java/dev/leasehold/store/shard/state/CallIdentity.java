@@ -5,7 +5,7 @@ import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.shard.CallKey;
 
 /** The scope within which a call takes effect at most once. */
-record CallIdentity(String objectId, CallKey key) {
+public record CallIdentity(String objectId, CallKey key) {
   private static final Codec<CallIdentity> CODEC = Codec.of(CallIdentity.class);
 
   static CallIdentity fromStorageKey(byte[] key) {

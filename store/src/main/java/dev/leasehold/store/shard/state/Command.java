@@ -13,11 +13,14 @@ import dev.leasehold.protocol.shard.WorldSettings;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A change to a shard's replicated state. */
+/**
+ * A change to a shard's replicated state. Tags 5, 6, 13, 20, 60 and 103 to 105 belong to the {@code
+ * migration} package.
+ */
 public sealed interface Command {
   /** One entry of the replicated log. */
   record Entry(int formatVersion, List<Command> commands) {
-    public static final int FORMAT_VERSION = 3;
+    public static final int FORMAT_VERSION = 5;
     public static final Codec<Entry> CODEC = Codec.of(Entry.class);
   }
 
@@ -38,25 +41,12 @@ public sealed interface Command {
   @Tag(4)
   record Revoke(String objectId, long epoch) implements Command {}
 
-  /** Of format version 1, in which messages within the shard passed through an outbox too. */
-  @Tag(5)
-  record Version1Batch(long registrationId, long batchNumber, byte[] records) implements Command {}
-
-  @Tag(20)
-  record Version1ResentBatch(Version1Batch batch, long settingsVersion) implements Command {}
-
   /**
    * Adds the messages of another shard that were not received before. A source sends in order, so
-   * the numbers that it has skipped never arrive. {@code skipsGaps} is false only in entries of
-   * formats 1 to 3.
+   * the numbers that it has skipped never arrive.
    */
-  @Tag(60)
-  record Receive(int sourceShardId, List<ChannelMessage.Chunk> chunks, @Added boolean skipsGaps)
-      implements Command {
-    public Receive(int sourceShardId, List<ChannelMessage.Chunk> chunks) {
-      this(sourceShardId, chunks, true);
-    }
-  }
+  @Tag(100)
+  record Receive(int sourceShardId, List<ChannelMessage.Chunk> chunks) implements Command {}
 
   /**
    * Moves the sequence numbers of all outboxes above those of any lost entries. Other shards may
@@ -65,9 +55,6 @@ public sealed interface Command {
    */
   @Tag(61)
   record SkipSequences(long timeMillis) implements Command {}
-
-  @Tag(13)
-  record Version2Receive(int sourceShardId, List<Version2Envelope> envelopes) implements Command {}
 
   /**
    * Turn records. {@code isResent} means that an earlier link delivered their inputs. If the
@@ -85,8 +72,8 @@ public sealed interface Command {
       long registrationId, long batchNumber, boolean isResent, long settingsVersion, byte[] records)
       implements Command {}
 
-  @Tag(6)
-  record TrimOutbox(int targetShardId, ChannelMessage.SequenceSet consumed) implements Command {}
+  @Tag(101)
+  record TrimOutbox(int targetShardId, long endSequence) implements Command {}
 
   @Tag(7)
   record AdvanceWatermark(long timeMillis) implements Command {}

@@ -27,7 +27,7 @@ public final class DeadLetterTable {
   private long maxBytes;
 
   /** {@code maxBytes} is 0 until a {@link Command.LimitDeadLetters} is applied. */
-  record Row(long maxBytes, long byteCount) {}
+  public record Row(long maxBytes, long byteCount) {}
 
   /** {@code row} is null for a new shard, and for a checkpoint from before format version 3. */
   DeadLetterTable(OverlayTable table, @Nullable Row row) {

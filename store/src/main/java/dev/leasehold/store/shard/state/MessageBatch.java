@@ -232,7 +232,7 @@ public final class MessageBatch extends ObjectKeys {
     if (isComplete) {
       return idIndex < size ? idIndex : -1;
     }
-    // A batch from a checkpoint lacks the messages that were consumed before.
+    // The batch lacks the messages to other shards, and those consumed before its checkpoint.
     int low = 0;
     int high = size;
     while (low < high) {

@@ -1,6 +1,5 @@
 package dev.leasehold.store.shard.state;
 
-import dev.leasehold.protocol.codec.Added;
 import dev.leasehold.protocol.codec.ByteReader;
 import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.shard.ChannelMessage;
@@ -11,7 +10,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * The committed messages to another shard that it has not acknowledged, in chunks. Above a memory
@@ -22,7 +20,7 @@ import java.util.stream.Stream;
  */
 public final class Outbox {
   private static final int BYTES_PER_TARGET = 128;
-  private static final int FULL_CHUNK_BYTES = 8 << 10;
+  static final int FULL_CHUNK_BYTES = 8 << 10;
 
   /** More messages than lost log entries can have sent. */
   private static final long MIN_SKIPPED_COUNT = 1L << 34;
@@ -37,6 +35,7 @@ public final class Outbox {
   private final OverlayTable table;
   private final long maxRecentBytes;
   private final TreeMap<Long, Entry> recent = new TreeMap<>();
+  int fullChunkBytes = FULL_CHUNK_BYTES;
   private long nextSequence;
   private long trimmedSequence;
   private long recentBytes;
@@ -59,16 +58,15 @@ public final class Outbox {
   /** {@code estimatedBytes} is the memory that the chunk's messages take in their receiver. */
   public record Entry(ChannelMessage.Chunk chunk, long endSequence, long estimatedBytes) {}
 
-  record Row(
+  public record Row(
       long nextSequence,
-      List<Version2Envelope> recentEnvelopes,
-      @Added long trimmedSequence,
-      @Added long storedCount,
-      @Added long storedBytes,
-      @Added List<ChannelMessage.Chunk> recentChunks,
-      @Added long skippedCount,
-      @Added long untrimmedSkippedCount) {
-    static final Row EMPTY = new Row(0, List.of(), 0, 0, 0, List.of(), 0, 0);
+      long trimmedSequence,
+      long storedCount,
+      long storedBytes,
+      List<ChannelMessage.Chunk> recentChunks,
+      long skippedCount,
+      long untrimmedSkippedCount) {
+    static final Row EMPTY = new Row(0, 0, 0, 0, List.of(), 0, 0);
   }
 
   Outbox(int targetShardId, Row row, OverlayTable table, long maxRecentBytes) {
@@ -80,15 +78,8 @@ public final class Outbox {
     storedBytes = row.storedBytes();
     skippedCount = row.skippedCount();
     untrimmedSkippedCount = row.untrimmedSkippedCount();
-    Stream.concat(
-            row.recentEnvelopes().stream().map(Version2Envelope::toChunk),
-            row.recentChunks().stream())
-        .forEach(chunk -> addRecent(ChunkParser.measureChunk(chunk)));
-    // Format 1 has no trimmedSequence, and stores no envelope.
-    trimmedSequence =
-        storedCount > 0 || skippedCount > 0
-            ? row.trimmedSequence()
-            : recent.isEmpty() ? nextSequence : recent.firstKey();
+    trimmedSequence = row.trimmedSequence();
+    row.recentChunks().forEach(chunk -> addRecent(ChunkParser.measureChunk(chunk)));
   }
 
   Row toRow() {
@@ -99,7 +90,6 @@ public final class Outbox {
     Collection<Entry> saved = recent.headMap(savedEndSequence).values();
     return new Row(
         nextSequence,
-        List.of(),
         trimmedSequence,
         storedCount + saved.size(),
         storedBytes + saved.stream().mapToLong(Entry::estimatedBytes).sum(),
@@ -163,7 +153,7 @@ public final class Outbox {
   }
 
   boolean isChunkFull() {
-    return openSends.size() >= FULL_CHUNK_BYTES;
+    return openSends.size() >= fullChunkBytes;
   }
 
   /** Ends the open chunk, if there is one. */
@@ -213,7 +203,7 @@ public final class Outbox {
       }
     }
     if (recent.isEmpty() && storedCount == 0) {
-      // Format 1 trimmed out of order, so its last chunk can end before nextSequence.
+      // Numbers that no chunk has may follow the last one.
       trimmedSequence = nextSequence - openMessageCount;
       untrimmedSkippedCount = 0;
     }
@@ -251,7 +241,6 @@ public final class Outbox {
     recentBytes += entry.estimatedBytes();
   }
 
-  /** A chunk of one send has the encoding of a {@link Version2Envelope}. */
   private static byte[] encodeValue(ChannelMessage.Chunk chunk) {
     ByteWriter output = new ByteWriter(2 * Long.BYTES + chunk.sends().length);
     output.writeLong(chunk.firstSequence());

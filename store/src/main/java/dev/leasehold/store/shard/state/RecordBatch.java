@@ -13,7 +13,7 @@ public final class RecordBatch extends ObjectKeys {
   static final int NO_INPUT = 0;
   static final int TICK = 1;
   static final int CALL = 2;
-  static final int CHANNEL_POSITION = 3;
+  static final int RETIRED_INPUT = 3;
   static final int MESSAGE = 4;
   static final int GROUP = 5;
 

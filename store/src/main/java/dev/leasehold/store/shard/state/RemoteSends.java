@@ -24,9 +24,6 @@ final class RemoteSends {
   /** For each record, the end of its part of {@link #fields}. */
   private final int[] recordEnds;
 
-  /** Whether each send is a chunk of its own, as in log entries of formats 1 and 2. */
-  boolean isUnchunked;
-
   /** It can be used again after {@link #clear}. */
   static final class Builder {
     private final ByteWriter bytes = new ByteWriter();
@@ -125,7 +122,7 @@ final class RemoteSends {
           fields[send + LENGTH],
           fields[send + TARGET_COUNT],
           fields[send + PAYLOAD_LENGTH]);
-      if (isUnchunked || outbox.isChunkFull()) {
+      if (outbox.isChunkFull()) {
         outbox.endChunk(observer);
       }
     }

@@ -1,11 +1,9 @@
 package dev.leasehold.store.shard.state;
 
 import dev.leasehold.protocol.ShardMap;
-import dev.leasehold.protocol.codec.Added;
 import dev.leasehold.protocol.codec.ByteReader;
 import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.codec.Codec;
-import dev.leasehold.protocol.shard.ChannelMessage;
 import dev.leasehold.protocol.shard.ImportPhase;
 import dev.leasehold.protocol.shard.WorldSettings;
 import dev.leasehold.store.group.StorageView;
@@ -19,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * The part of a shard's state that every checkpoint writes whole. The lists are indexed by the
  * other shard's ID.
  */
-record ShardMetadata(
+public record ShardMetadata(
     WorldSettings settings,
     long lastRegistrationId,
     List<Registration.Row> registrations,
@@ -30,55 +28,47 @@ record ShardMetadata(
     Map<Long, ImportPhase> importPhases,
     CallTable.Row calls,
     List<Outbox.Row> outboxes,
-    List<ChannelMessage.SequenceSet> consumedSets,
-    @Added long localMessageCount,
-    @Added DeadLetterTable.@Nullable Row deadLetters,
-    @Added @Nullable ShardMap shardMap) {
+    List<Long> receivedEnds,
+    long localMessageCount,
+    DeadLetterTable.@Nullable Row deadLetters,
+    ShardMap shardMap) {
   /** Covers all of the shard's keys and values. */
-  private static final int FORMAT_VERSION = 3;
+  public static final int FORMAT_VERSION = 5;
 
   private static final Codec<ShardMetadata> CODEC = Codec.of(ShardMetadata.class);
 
-  static ShardMetadata readFrom(StorageView view, ShardMap initialMap) {
+  /** Returns the metadata of a shard without data. */
+  public static ShardMetadata createInitial(ShardMap shardMap) {
+    return new ShardMetadata(
+        WorldSettings.INITIAL,
+        0,
+        List.of(),
+        0,
+        0,
+        0,
+        0,
+        Map.of(),
+        new CallTable.Row(0, 0, Map.of()),
+        Collections.nCopies(shardMap.getShardIdLimit(), Outbox.Row.EMPTY),
+        Collections.nCopies(shardMap.getShardIdLimit(), 0L),
+        0,
+        null,
+        shardMap);
+  }
+
+  /** {@code initialMap} is the map of a shard without data. */
+  public static ShardMetadata readFrom(StorageView view, ShardMap initialMap) {
     byte[] value = view.get(StorageKeys.getFirstKey(StorageKeys.METADATA));
-    if (value == null) {
-      return new ShardMetadata(
-          WorldSettings.INITIAL,
-          0,
-          List.of(),
-          0,
-          0,
-          0,
-          0,
-          Map.of(),
-          new CallTable.Row(0, 0, Map.of()),
-          Collections.nCopies(initialMap.getShardIdLimit(), Outbox.Row.EMPTY),
-          Collections.nCopies(
-              initialMap.getShardIdLimit(), new ChannelMessage.SequenceSet(0, List.of())),
-          0,
-          null,
-          initialMap);
-    }
-    ShardMetadata metadata = decode(value);
-    if (metadata.outboxes().size() != initialMap.getShardIdLimit()) {
-      throw new IllegalStateException(
-          "The shard's data has shardCount "
-              + metadata.outboxes().size()
-              + "; expected "
-              + initialMap.getShardIdLimit());
-    }
-    return metadata;
+    return value == null ? createInitial(initialMap) : decode(value);
   }
 
   static ShardMetadata decode(byte[] value) {
     ByteReader input = new ByteReader(value);
     int formatVersion = input.readInt();
-    if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
+    if (formatVersion != FORMAT_VERSION) {
       throw new IllegalStateException(
-          "The shard's data has format version "
-              + formatVersion
-              + "; this program reads versions 1 to "
-              + FORMAT_VERSION);
+          "The shard's data has format version %d; this program reads versions up to %d"
+              .formatted(formatVersion, FORMAT_VERSION));
     }
     return CODEC.read(input);
   }
@@ -95,20 +85,20 @@ record ShardMetadata(
         importPhases,
         calls,
         outboxes,
-        consumedSets,
+        receivedEnds,
         localMessageCount,
         deadLetters,
         shardMap);
   }
 
-  byte[] encode() {
+  public byte[] encode() {
     ByteWriter output = new ByteWriter();
     output.writeInt(FORMAT_VERSION);
     CODEC.write(output, this);
     return output.toByteArray();
   }
 
-  void writeTo(StorageWriter writer) {
+  public void writeTo(StorageWriter writer) {
     writer.put(StorageKeys.getFirstKey(StorageKeys.METADATA), encode());
   }
 }

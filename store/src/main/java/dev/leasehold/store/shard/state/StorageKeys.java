@@ -11,13 +11,13 @@ import java.util.Arrays;
  */
 public final class StorageKeys {
   /** One key: {@link ShardMetadata}. */
-  static final byte METADATA = 'M';
+  public static final byte METADATA = 'M';
 
   /** Object ID: {@link StoredObject.Row}. */
   public static final byte HEADER = 'H';
 
   /** Object ID, segment number: bytes of the object log. */
-  static final byte SEGMENT = 'L';
+  public static final byte SEGMENT = 'L';
 
   /** Object ID: empty. Lists the objects that are loaded at start-up. */
   static final byte RESIDENT = 'R';
@@ -26,7 +26,7 @@ public final class StorageKeys {
   public static final byte TIMER = 'T';
 
   /** Timestamp of the call ID, {@link CallIdentity}: {@link CallTable.SavedCall}. */
-  static final byte CALL = 'C';
+  public static final byte CALL = 'C';
 
   /** Object ID, version: the dead letter. */
   static final byte DEAD_LETTER = 'D';
@@ -48,6 +48,11 @@ public final class StorageKeys {
 
   /** Target shard (1 byte), first sequence number: a chunk of an {@link Outbox}. */
   static final byte OUTBOX = 'O';
+
+  /**
+   * One key, only while the shard is being upgraded; it belongs to the {@code migration} package.
+   */
+  public static final byte UPGRADE = 'U';
 
   public static final byte[] EMPTY = {};
 

@@ -41,8 +41,7 @@ class BatchParserTest {
       PreparedCommand batch =
           PreparedCommand.prepare(
               new Command.Batch(5, 9, false, 0, buffer),
-              0,
-              ShardMap.createUniform(shardCount, false));
+              new ShardRouting(ShardMap.createUniform(shardCount, false), 0));
 
       assertThat(batch.records.size()).isEqualTo(records.size());
       MessageBatch messages = batch.messages.getFirst();
@@ -52,9 +51,18 @@ class BatchParserTest {
         compareMessages(batch, index, messageIndex, records.get(index), shardCount);
         messageIndex = batch.records.getMessageEndIndex(index);
       }
+      List<String> targets =
+          records.stream()
+              .flatMap(record -> record.messages().stream())
+              .flatMap(message -> message.targets().stream())
+              .toList();
       assertThat(IntStream.range(0, messages.size()).mapToObj(messages::getId).toList())
           .isEqualTo(
-              IntStream.range(0, messageIndex)
+              IntStream.range(0, targets.size())
+                  .filter(
+                      index ->
+                          ShardMap.createUniform(shardCount, false).getShardId(targets.get(index))
+                              == 0)
                   .mapToObj(index -> new TurnInput.MessageId(5 + Frame.MAX_SHARD_COUNT, 9, index))
                   .toList());
     }
@@ -66,7 +74,10 @@ class BatchParserTest {
       byte[] buffer = TurnRecord.CODEC.encode(drawRecord());
       for (int length = 1; length < buffer.length; length++) {
         var batch = new Command.Batch(5, 9, false, 0, Arrays.copyOf(buffer, length));
-        assertThatThrownBy(() -> BatchParser.parseBatch(batch, 0, ShardMap.createUniform(1, false)))
+        assertThatThrownBy(
+                () ->
+                    BatchParser.parseBatch(
+                        batch, new ShardRouting(ShardMap.createUniform(1, false), 0)))
             .isInstanceOf(DecodingException.class);
       }
     }
@@ -81,8 +92,6 @@ class BatchParserTest {
     return switch (parsed.getInputTag(index)) {
       case RecordBatch.TICK -> new TurnInput.Tick(number);
       case RecordBatch.CALL -> new TurnInput.Call(((TurnInput.Call) expected).key(), number);
-      case RecordBatch.CHANNEL_POSITION ->
-          new TurnInput.ChannelPosition((int) parsed.getInputSource(index), number);
       case RecordBatch.MESSAGE ->
           new TurnInput.MessageId(
               parsed.getInputSource(index), number, parsed.getInputIndex(index));
@@ -209,7 +218,6 @@ class BatchParserTest {
     return switch (random.nextInt(5)) {
       case 0 -> new TurnInput.Tick(drawNumber());
       case 1 -> new TurnInput.Call(new CallKey(drawId(), drawId()), random.nextLong());
-      case 2 -> new TurnInput.ChannelPosition(random.nextInt(3), drawNumber());
       case 3 -> new TurnInput.MessageId(drawNumber(), drawNumber(), random.nextInt(1_000));
       default -> TurnInput.NONE;
     };

@@ -229,8 +229,7 @@ class CommandApplierTest {
     assertAccepted(orc, TurnInput.NONE);
     assertAccepted(orc, TurnInput.NONE);
     for (long endSequence : List.of(2L, 1L, 2L)) {
-      shard.applyCommand(
-          new Command.TrimOutbox(1, new ChannelMessage.SequenceSet(endSequence, List.of())));
+      shard.applyCommand(new Command.TrimOutbox(1, endSequence));
       List<Long> remaining = new ArrayList<>();
       shard.state.outboxes[1].scanChunks(0, entry -> remaining.add(entry.chunk().firstSequence()));
       assertThat(remaining).containsExactly(2L);

@@ -10,6 +10,7 @@ import dev.leasehold.protocol.shard.TurnInput;
 import dev.leasehold.protocol.shard.TurnRecord;
 import dev.leasehold.store.group.OutputBudget;
 import dev.leasehold.store.group.StorageView;
+import dev.leasehold.store.migration.UpgradingShard;
 import dev.leasehold.store.shard.Shard;
 import dev.leasehold.store.shard.leader.ShardContext;
 import dev.leasehold.transport.InputBudget;
@@ -33,6 +34,10 @@ class OutboxTest {
 
   private TestStorage storage;
 
+  /** A row of an outbox as format 2 stored it. */
+  record Version2Envelope(
+      long firstSequence, String sender, List<String> targets, byte[] payload) {}
+
   @BeforeEach
   void openStorage(@TempDir Path directory) throws IOException {
     storage = new TestStorage(directory);
@@ -44,13 +49,15 @@ class OutboxTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2, 0 1 2 3 4 5 6 7", "3, 0 3 4 7"})
+  @CsvSource({"2, 0 1 2 3 4 5 6 7", "3, 0 3 4 7", "5, 0 3 4 7"})
   void chunkEndsWhenFullOrWithItsEntryAndAfterEachSendOfAnEarlierFormat(
       int formatVersion, String expectedSequences) {
     var context =
         new ShardContext(
             0,
-            ShardMap.createUniform(ReplicaPair.SHARD_COUNT, false),
+            formatVersion < 5
+                ? ShardMap.createProvisional(ReplicaPair.SHARD_COUNT)
+                : ShardMap.createUniform(ReplicaPair.SHARD_COUNT, false),
             null,
             Runnable::run,
             null,
@@ -61,7 +68,7 @@ class OutboxTest {
             () -> false,
             new OutputBudget(1L << 31),
             InputBudget.createUnlimited());
-    try (Shard shard = new Shard(context, storage.createView())) {
+    try (Shard shard = UpgradingShard.openShard(context, storage.createView())) {
       applyEntry(
           shard,
           formatVersion,
@@ -79,9 +86,9 @@ class OutboxTest {
 
   @Test
   void becomesEmptyAlthoughFormat1HadTrimmedItsLastMessage() {
-    var envelope = new Version2Envelope(5, SENDER, List.of(TARGET), PAYLOAD);
+    var chunk = ChannelMessage.Chunk.encodeSend(5, SENDER, List.of(TARGET), PAYLOAD);
     try (StorageView view = storage.createView()) {
-      var row = new Outbox.Row(7, List.of(envelope), 0, 0, 0, List.of(), 0, 0);
+      var row = new Outbox.Row(7, 5, 0, 0, List.of(chunk), 0, 0);
       Outbox outbox = new Outbox(1, row, new OverlayTable(view), Long.MAX_VALUE);
 
       outbox.trim(6);
@@ -93,12 +100,12 @@ class OutboxTest {
   @Test
   void readsAndTrimsEnvelopesOfFormat2() {
     var stored = new Version2Envelope(5, SENDER, List.of(TARGET, "a/ü"), PAYLOAD);
-    var recent = new Version2Envelope(7, SENDER, List.of(TARGET), PAYLOAD);
+    var recent = ChannelMessage.Chunk.encodeSend(7, SENDER, List.of(TARGET), PAYLOAD);
     byte[] key = {StorageKeys.OUTBOX, 1, 0, 0, 0, 0, 0, 0, 0, 5};
     storage.writeChanges(
         writer -> writer.put(key, Codec.of(Version2Envelope.class).encode(stored)));
     try (StorageView view = storage.createView()) {
-      var row = new Outbox.Row(8, List.of(recent), 5, 1, PAYLOAD.length + 2 * 128, List.of(), 0, 0);
+      var row = new Outbox.Row(8, 5, 1, PAYLOAD.length + 2 * 128, List.of(recent), 0, 0);
       Outbox outbox = new Outbox(1, row, new OverlayTable(view), Long.MAX_VALUE);
 
       assertThat(listChunks(outbox)).extracting(Outbox.Entry::endSequence).containsExactly(7L, 8L);
@@ -125,8 +132,7 @@ class OutboxTest {
     long batchNumber = 2_000;
     for (long endSequence : List.of(0L, 3_990L, 4_006L)) {
       applier.accept(createBatch(++batchNumber));
-      applier.accept(
-          new Command.TrimOutbox(1, new ChannelMessage.SequenceSet(endSequence, List.of())));
+      applier.accept(new Command.TrimOutbox(1, endSequence));
       storage.writeCheckpoint(state.captureCheckpoint(0));
       try (StorageView view = storage.createView()) {
         assertThat(view.get(StorageKeys.getFirstKey(StorageKeys.METADATA)).length)

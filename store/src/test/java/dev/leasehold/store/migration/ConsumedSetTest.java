@@ -1,8 +1,7 @@
-package dev.leasehold.store.shard.state;
+package dev.leasehold.store.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.leasehold.protocol.shard.ChannelMessage;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -18,7 +17,7 @@ class ConsumedSetTest {
     List<Integer> sequences = new ArrayList<>(IntStream.range(0, 1_000).boxed().toList());
     Collections.shuffle(sequences.subList(0, 300), random);
     Collections.shuffle(sequences.subList(250, 900), random);
-    ConsumedSet set = new ConsumedSet(new ChannelMessage.SequenceSet(0, List.of()));
+    ConsumedSet set = new ConsumedSet(new ConsumedSet.SequenceSet(0, List.of()));
     BitSet expected = new BitSet();
     for (int sequence : sequences) {
       set.add(sequence);
@@ -28,6 +27,6 @@ class ConsumedSetTest {
       IntStream.range(0, 1_100).filter(set::contains).forEach(actual::set);
       assertThat(actual).isEqualTo(expected);
     }
-    assertThat(set.toSequenceSet()).isEqualTo(new ChannelMessage.SequenceSet(1_000, List.of()));
+    assertThat(set.toSequenceSet()).isEqualTo(new ConsumedSet.SequenceSet(1_000, List.of()));
   }
 }

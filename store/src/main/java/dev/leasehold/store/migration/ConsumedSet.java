@@ -1,6 +1,5 @@
-package dev.leasehold.store.shard.state;
+package dev.leasehold.store.migration;
 
-import dev.leasehold.protocol.shard.ChannelMessage;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,14 +8,20 @@ import java.util.List;
  * The sequence numbers of one channel that this shard has received. Only format version 1, which
  * recorded consumption, has left gaps; the size follows their number.
  */
-public final class ConsumedSet {
+final class ConsumedSet {
   /** Bounds what one message allocates. */
   private static final long MAX_GAP = 1L << 22;
 
   private final Long2LongOpenHashMap missingWords = new Long2LongOpenHashMap();
   private long end;
 
-  ConsumedSet(ChannelMessage.SequenceSet set) {
+  /** Bit {@code i} of {@code bits} stands for sequence number {@code 64 * index + i}. */
+  record BitmapWord(long index, long bits) {}
+
+  /** The sequence numbers below {@code end}, without those in {@code missing}. */
+  record SequenceSet(long end, List<BitmapWord> missing) {}
+
+  ConsumedSet(SequenceSet set) {
     end = set.end();
     set.missing().forEach(word -> missingWords.put(word.index(), word.bits()));
   }
@@ -26,11 +31,15 @@ public final class ConsumedSet {
     return end;
   }
 
+  boolean hasGaps() {
+    return !missingWords.isEmpty();
+  }
+
   void raiseEnd(long sequence) {
     end = Math.max(end, sequence);
   }
 
-  public boolean contains(long sequence) {
+  boolean contains(long sequence) {
     return sequence < end && (missingWords.get(sequence >>> 6) & (1L << sequence)) == 0;
   }
 
@@ -39,7 +48,7 @@ public final class ConsumedSet {
   }
 
   /** Returns the lowest number that {@code set} lacks. */
-  static long findFirstMissing(ChannelMessage.SequenceSet set) {
+  static long findFirstMissing(SequenceSet set) {
     return set.missing().stream()
         .mapToLong(word -> word.index() * Long.SIZE + Long.numberOfTrailingZeros(word.bits()))
         .min()
@@ -63,13 +72,11 @@ public final class ConsumedSet {
     end++;
   }
 
-  public ChannelMessage.SequenceSet toSequenceSet() {
-    List<ChannelMessage.BitmapWord> words = new ArrayList<>(missingWords.size());
+  SequenceSet toSequenceSet() {
+    List<BitmapWord> words = new ArrayList<>(missingWords.size());
     missingWords
         .long2LongEntrySet()
-        .fastForEach(
-            word ->
-                words.add(new ChannelMessage.BitmapWord(word.getLongKey(), word.getLongValue())));
-    return new ChannelMessage.SequenceSet(end, words);
+        .fastForEach(word -> words.add(new BitmapWord(word.getLongKey(), word.getLongValue())));
+    return new SequenceSet(end, words);
   }
 }
