@@ -56,8 +56,13 @@ class RetryTest {
   private final AtomicInteger authenticationCount = new AtomicInteger();
   private final List<String> callIds = new CopyOnWriteArrayList<>();
   private final Queue<ObjectNode> errors = new LinkedBlockingQueue<>();
+
+  /** Tests change it while the server answers the client's authentication. */
   private final ObjectNode result =
-      Json.MAPPER.createObjectNode().put("serverTime", SERVER_TIME_MILLIS).put("after", 0);
+      new ObjectNode(Json.MAPPER.getNodeFactory(), new ConcurrentHashMap<>())
+          .put("serverTime", SERVER_TIME_MILLIS)
+          .put("after", 0);
+
   private final BlockingQueue<String> queueMethods = new LinkedBlockingQueue<>();
   private final Map<String, JsonNode> lastArguments = new ConcurrentHashMap<>();
   private volatile long deadlineMillis = 100;
