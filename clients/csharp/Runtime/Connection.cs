@@ -95,10 +95,11 @@ namespace Leasehold
         private bool IsClosed => lifetime.IsCancellationRequested;
 
         /// <param name="handler">Gets the response. Dropped if the connection fails.</param>
-        public void SendRequest(string op, JObject members, Action<JObject> handler = null)
+        /// <returns>The request's ID.</returns>
+        public long SendRequest(string op, JObject members, Action<JObject> handler = null)
         {
-            if (IsClosed) return;
             long id = nextRequestId++;
+            if (IsClosed) return id;
             var request = new JObject(new JProperty("id", id), new JProperty("op", op), members.Properties());
             byte[] bytes = Encoding.UTF8.GetBytes(request.ToString(Formatting.None));
             sentBytes += bytes.Length;
@@ -112,6 +113,7 @@ namespace Leasehold
             sendQueue.Enqueue(bytes);
             if (sendQueue.Count == 1) loop.Post(DrainSendQueue);
             if (sentBytes - Math.Max(confirmedBytes, lastPingOffset) > PingAfterBytes) SendPing();
+            return id;
         }
 
         /// <summary>Skips the closing handshake, which a silent worker would not complete.</summary>

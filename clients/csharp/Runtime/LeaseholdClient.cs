@@ -15,6 +15,7 @@ namespace Leasehold
         private readonly Connector connector;
         private readonly CallTable calls;
         private readonly SubscriptionTable subscriptions;
+        private readonly WatchTable watches;
         private readonly double defaultTimeoutMs;
         private readonly Action<string> onConnected;
         private readonly Action<string> onDisconnected;
@@ -43,6 +44,7 @@ namespace Leasehold
             connector = new Connector(loop, urls.ToArray(), () => callbacks.FetchTokenAsync(getToken), pingIntervalMs, this);
             calls = new CallTable(loop, connector, new ServerClock(loop, options.GetWallTimeMs));
             subscriptions = new SubscriptionTable(loop, connector, PostListener);
+            watches = new WatchTable(loop, connector, PostListener);
             loop.Post(connector.StartAttempt);
         }
 
@@ -80,6 +82,19 @@ namespace Leasehold
             return subscription.Start.Task;
         }
 
+        /// <summary>Keeps a copy of a view's value current, until the result is disposed. Completes with the first value.</summary>
+        /// <param name="args">As for <see cref="CallAsync"/>.</param>
+        public async Task<Watch> WatchAsync(string objectId, string view, object args = null, WatchOptions options = null)
+        {
+            options = options ?? new WatchOptions();
+            var watch = new Watch(
+                PendingCall.CreateWatchRequest(objectId, view, args, options.Caller),
+                options,
+                disposed => loop.Post(() => watches.RemoveWatch(disposed)));
+            PostRequest(() => watches.StartWatch(watch, defaultTimeoutMs));
+            return await watch.Start.Task.ConfigureAwait(false);
+        }
+
         /// <summary>Closes the connection, fails unfinished calls, and discards undelivered events.</summary>
         public void Dispose()
         {
@@ -93,12 +108,14 @@ namespace Leasehold
                 connector.Close();
                 calls.AbandonCalls(problem);
                 subscriptions.FailSubscriptions(problem);
+                watches.FailWatches(problem);
             });
         }
 
         void IConnectorListener.OnConnected(string url, string subject, long serverTimeMs)
         {
             subscriptions.ResumeSubscriptions();
+            watches.ResumeWatches();
             calls.ResumeCalls(subject, serverTimeMs);
             PostListener(() => onConnected?.Invoke(url));
         }
@@ -109,12 +126,17 @@ namespace Leasehold
             PostListener(() => onDisconnected?.Invoke(url));
         }
 
-        void IConnectorListener.OnNotification(JObject notification) => subscriptions.HandleNotification(notification);
+        void IConnectorListener.OnNotification(JObject notification)
+        {
+            if (notification["watch"] != null) watches.HandleMessage(notification);
+            else subscriptions.HandleNotification(notification);
+        }
 
         void IConnectorListener.OnTokenRefused(Problem problem)
         {
             calls.AbandonCalls(problem);
             subscriptions.FailSubscriptions(problem);
+            watches.FailWatches(problem);
         }
 
         private void PostRequest(Action request)

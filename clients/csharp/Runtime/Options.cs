@@ -1,12 +1,13 @@
 using System;
 using System.Threading;
+using Newtonsoft.Json.Linq;
 
 namespace Leasehold
 {
     /// <summary>The client reads these values once, in its constructor.</summary>
     public sealed class ClientOptions
     {
-        /// <summary>The total time for all attempts of a call, or for the start of a subscription.</summary>
+        /// <summary>The total time for all attempts of a call, or for the start of a subscription or watch.</summary>
         public TimeSpan Timeout { get; set; } = TimeSpan.FromSeconds(30);
 
         /// <summary>Another worker is tried once a response is due and four intervals pass in silence.</summary>
@@ -37,6 +38,21 @@ namespace Leasehold
 
         /// <summary>Replaces <see cref="ClientOptions.Timeout"/>.</summary>
         public TimeSpan? Timeout { get; set; }
+    }
+
+    public sealed class WatchOptions
+    {
+        /// <summary>The caller on whose behalf a service or admin token watches.</summary>
+        public string Caller { get; set; }
+
+        /// <summary>
+        /// Runs for the first value and each different one. It also gets the JSON Patch (RFC 6902) that was applied,
+        /// or null after a snapshot.
+        /// </summary>
+        public Action<Watch, JArray> OnChange { get; set; }
+
+        /// <summary>The watch has ended, for example because the view refused. By default the error is logged.</summary>
+        public Action<LeaseholdException> OnError { get; set; }
     }
 
     /// <summary>Events and gaps cover every event ID once and in order, except other players' private events.</summary>

@@ -71,6 +71,15 @@ namespace Leasehold
             return request.Remove("callId");
         }
 
+        /// <summary>Returns the members of the request that watches a view. It has the limits of a call.</summary>
+        public static JObject CreateWatchRequest(string objectId, string view, object args, string caller)
+        {
+            JObject members = new PendingCall(objectId, view, args, new CallOptions { Caller = caller }).request;
+            members.Remove("method");
+            members["view"] = view;
+            return members;
+        }
+
         /// <summary>Returns the next attempt's request. The first attempt fixes the call ID.</summary>
         public JObject StartAttempt(long serverTimeMs)
         {

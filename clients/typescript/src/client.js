@@ -1,7 +1,7 @@
-/** @import { CallOptions, ClientOptions, Problem, SubscribeOptions, Subscription } from "./index.js" */
+/** @import { CallOptions, ClientOptions, Problem, SubscribeOptions, Subscription, WatchOptions } from "./index.js" */
 /** @import { FeedEntry, FeedOptions, ServiceHandlers, ServiceOptions } from "./index.js" */
 /** @import { ClaimHandler } from "./queue-consumer.js" */
-/** @import { Notification } from "./connection.js" */
+/** @import { EventMessage } from "./connection.js" */
 import { computeBackoffMs } from "./backoff.js";
 import { Connector } from "./connector.js";
 import { createError, isFinalOutcome, isRetryable } from "./errors.js";
@@ -9,6 +9,7 @@ import { PendingCall } from "./pending-call.js";
 import { createFeedHandler, createServiceHandler, QueueConsumer } from "./queue-consumer.js";
 import { ServerClock } from "./server-clock.js";
 import { UnresolvedCalls } from "./unresolved-calls.js";
+import { WatchTable } from "./watch-table.js";
 
 /**
  * @typedef {object} ActiveSubscription
@@ -22,7 +23,7 @@ import { UnresolvedCalls } from "./unresolved-calls.js";
 /** `setTimeout` fires at once for a longer delay, such as `Infinity`. */
 const MAX_TIMEOUT_MS = 2 ** 31 - 1;
 
-/** Keeps calls and subscriptions alive across the connections of a {@link Connector}. */
+/** Keeps calls, subscriptions and watches alive across the connections of a {@link Connector}. */
 export class LeaseholdClient {
   #options;
   #connector;
@@ -37,6 +38,11 @@ export class LeaseholdClient {
   #subject = "";
   #serverClock = new ServerClock();
   #unresolvedCalls = new UnresolvedCalls();
+  #watches = new WatchTable({
+    getConnection: () => this.#connector.connection,
+    reconnectIfNeeded: (problem) => this.#reconnectIfNeeded(problem),
+    describeTimeout: (timeoutMs, lastProblem) => this.#describeTimeout(timeoutMs, lastProblem),
+  });
 
   /** @param {ClientOptions} options */
   constructor({ urls, token, timeoutMs = 30_000, pingIntervalMs = 150, onStatus }) {
@@ -49,7 +55,8 @@ export class LeaseholdClient {
       {
         onConnected: (url, identity) => this.#resumeRequests(url, identity),
         onDisconnected: (url) => this.#suspendRequests(url),
-        onNotification: (notification) => this.#handleNotification(notification),
+        onNotification: (notification) =>
+          "watch" in notification ? this.#watches.handleMessage(notification) : this.#handleEventMessage(notification),
         onTokenRefused: (problem) => this.#failAllRequests(problem),
       },
     );
@@ -108,6 +115,17 @@ export class LeaseholdClient {
   }
 
   /**
+   * @param {string} objectId
+   * @param {string} view
+   * @param {unknown} args
+   * @param {WatchOptions<any>} options
+   */
+  async watch(objectId, view, args = {}, options = {}) {
+    this.#requireOpen();
+    return this.#watches.addWatch(objectId, view, args, options, Math.min(this.#options.timeoutMs, MAX_TIMEOUT_MS));
+  }
+
+  /**
    * @param {string} service
    * @param {ServiceHandlers} handlers
    * @param {ServiceOptions} options
@@ -146,6 +164,7 @@ export class LeaseholdClient {
     for (const subscription of this.#subscriptions.values()) {
       if (!subscription.settleStart) this.#removeSubscription(subscription);
     }
+    this.#watches.closeStartedWatches();
     this.#failAllRequests({ code: "unavailable", detail: "the client was closed" });
   }
 
@@ -192,6 +211,7 @@ export class LeaseholdClient {
     this.#updateSubject(subject);
     this.#serverClock.synchronize(serverTime);
     this.#subscriptions.forEach((subscription) => this.#sendSubscription(subscription));
+    this.#watches.resendWatches();
     this.#calls.forEach((call) => this.#sendCall(call));
     queueMicrotask(() => this.#options.onStatus?.({ connected: true, url }));
   }
@@ -265,8 +285,8 @@ export class LeaseholdClient {
     });
   }
 
-  /** @param {Notification} notification */
-  #handleNotification({ object, eventId, event, data, gap, after, error }) {
+  /** @param {EventMessage} message */
+  #handleEventMessage({ object, eventId, event, data, gap, after, error }) {
     const subscription = this.#subscriptions.get(object);
     // Until the start is confirmed, notifications belong to an earlier subscription to the object.
     if (!subscription || subscription.settleStart) return;
@@ -340,6 +360,7 @@ export class LeaseholdClient {
   /** @param {Problem} problem */
   #failAllRequests(problem) {
     this.#calls.forEach((call) => call.abandon(problem));
+    this.#watches.failAllWatches(problem);
     for (const subscription of [...this.#subscriptions.values()]) this.#failSubscription(subscription, problem);
   }
 

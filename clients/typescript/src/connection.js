@@ -1,8 +1,10 @@
-/** @import { Problem } from "./index.js" */
+/** @import { PatchOperation, Problem } from "./index.js" */
 
 /**
  * @typedef {{ result: any, version: number, error?: Problem }} Response
- * @typedef {{ object: string, eventId: number, event?: string, data?: unknown, gap?: { from: number, to: number }, after?: number, error?: Problem }} Notification
+ * @typedef {{ object: string, eventId: number, event?: string, data?: unknown, gap?: { from: number, to: number }, after?: number, error?: Problem }} EventMessage
+ * @typedef {{ watch: number, version: number, value?: unknown, patch?: PatchOperation[], error?: Problem }} WatchMessage
+ * @typedef {EventMessage | WatchMessage} Notification
  *
  * @typedef {object} Listener
  * @property {() => void} onOpen
@@ -66,10 +68,11 @@ export class Connection {
    * @param {string} op
    * @param {object} members
    * @param {(response: Response) => void} [handler] Dropped if the connection fails.
+   * @returns {number} The request's ID.
    */
   sendRequest(op, members, handler) {
-    if (this.#state !== "open") return;
     const id = this.#nextRequestId++;
+    if (this.#state !== "open") return id;
     const text = JSON.stringify({ id, op, ...members });
     this.#sentLength += text.length;
     const isImmediate = op === "ping" || op === "authenticate";
@@ -77,6 +80,7 @@ export class Connection {
     this.#socket?.send(text);
     const coveredLength = Math.max(this.#confirmedLength, this.#pingOffsets.at(-1) ?? 0);
     if (this.#sentLength - coveredLength > PING_AFTER_CHARACTERS) this.#sendPing();
+    return id;
   }
 
   close() {

@@ -21,7 +21,7 @@ export interface Problem {
   retrySafe?: boolean;
 }
 
-/** A call or subscription that failed, after any retries. */
+/** A call, subscription or watch that failed, after any retries. */
 export class LeaseholdError extends Error {
   constructor(problem: Problem, callId?: string);
   /** After `outcome_unknown` the call may have been executed; repeat it with `callId` to find out. */
@@ -88,6 +88,29 @@ export interface SubscribeOptions {
 }
 
 export interface Subscription {
+  close(): void;
+}
+
+/** One operation of a JSON Patch (RFC 6902). `path` is a JSON Pointer (RFC 6901). */
+export type PatchOperation = { op: "add" | "replace"; path: string; value: unknown } | { op: "remove"; path: string };
+
+export interface WatchOptions<Value = unknown> {
+  /** The caller on whose behalf a service or admin token watches. */
+  caller?: string;
+  /**
+   * Gets the first value and each different one. Do not modify `value`: it shares its unchanged parts with the previous one.
+   * `patch` leads from that to `value`, and is undefined after a snapshot.
+   */
+  onChange?(value: Value, patch: PatchOperation[] | undefined, version: number): void;
+  /** The watch has ended, for example because the view refused or the object was destroyed. Default: `console.error`. */
+  onError?(error: LeaseholdError): void;
+}
+
+export interface Watch<Value = unknown> {
+  /** The latest value. */
+  readonly value: Value;
+  /** A committed version of the object at which the view had that value. */
+  readonly version: number;
   close(): void;
 }
 
@@ -177,6 +200,14 @@ export class LeaseholdClient {
    */
   subscribe(objectId: string, options: SubscribeOptions): Promise<Subscription>;
 
+  /** Keeps a copy of a view's value current, across failovers and reconnects. Resolves with the first value. */
+  watch<Value = unknown>(
+    objectId: string,
+    view: string,
+    args?: unknown,
+    options?: WatchOptions<Value>,
+  ): Promise<Watch<Value>>;
+
   /** Answers `ctx.callService(service, ...)`, sharing the requests with other processes. Needs a service token. */
   serveRequests(service: string, handlers: ServiceHandlers | object, options?: ServiceOptions): Promise<Consumer>;
 
@@ -190,6 +221,6 @@ export class LeaseholdClient {
     onBatch: (entries: FeedEntry<Data>[]) => unknown,
   ): Promise<Consumer>;
 
-  /** Closes the connection, rejects unfinished calls and ends all subscriptions. */
+  /** Closes the connection, rejects unfinished calls and ends all subscriptions and watches. */
   close(): void;
 }

@@ -30,34 +30,15 @@ export class PendingCall {
   #mayReplaceCallId;
 
   /**
-   * Copies `args`, so that later changes to it do not affect a retry. Limits are checked here
-   * because the server cannot attribute a message far beyond them to its request.
-   *
    * @param {string} object
    * @param {string} method
    * @param {unknown} args
    * @param {CallOptions} options
    */
   constructor(object, method, args, { callId, caller }) {
-    const json = JSON.stringify(args, rejectLossyValue);
-    this.#request = { object, method, callId, caller, args: JSON.parse(json) };
+    this.#request = { object, method, callId, caller, args: copyArguments(args, [object, method, callId, caller]) };
     this.#isSuppliedId = callId !== undefined;
     this.#mayReplaceCallId = !this.#isSuppliedId;
-    if (json.length > MAX_ARGUMENT_LENGTH) {
-      throw createError({ code: "too_large", detail: `args exceed ${MAX_ARGUMENT_LENGTH} bytes` });
-    }
-    if (isDeeperThan(this.#request.args, MAX_ARGUMENT_DEPTH)) {
-      throw createError({
-        code: "invalid_request",
-        detail: `args are nested deeper than ${MAX_ARGUMENT_DEPTH} levels`,
-      });
-    }
-    if ([object, method, callId, caller].some((name) => String(name).length > MAX_NAME_LENGTH)) {
-      throw createError({
-        code: "invalid_request",
-        detail: `objectId, method, callId or caller exceeds ${MAX_NAME_LENGTH} characters`,
-      });
-    }
   }
 
   /**
@@ -99,6 +80,35 @@ export class PendingCall {
     const isUnknown = this.inFlight || this.possiblyExecuted || (this.#isSuppliedId && isRetryable(problem));
     this.fail(isUnknown ? { ...problem, code: "outcome_unknown", retrySafe: false } : problem);
   }
+}
+
+/**
+ * Copies `args`, so that later changes to it do not affect a retry. Limits are checked here
+ * because the server cannot attribute a message far beyond them to its request.
+ *
+ * @param {unknown} args
+ * @param {(string | undefined)[]} names The request's other members.
+ * @returns {unknown}
+ */
+export function copyArguments(args, names) {
+  const json = JSON.stringify(args, rejectLossyValue);
+  const copy = JSON.parse(json);
+  if (json.length > MAX_ARGUMENT_LENGTH) {
+    throw createError({ code: "too_large", detail: `args exceed ${MAX_ARGUMENT_LENGTH} bytes` });
+  }
+  if (isDeeperThan(copy, MAX_ARGUMENT_DEPTH)) {
+    throw createError({
+      code: "invalid_request",
+      detail: `args are nested deeper than ${MAX_ARGUMENT_DEPTH} levels`,
+    });
+  }
+  if (names.some((name) => String(name).length > MAX_NAME_LENGTH)) {
+    throw createError({
+      code: "invalid_request",
+      detail: `objectId, method, callId or caller exceeds ${MAX_NAME_LENGTH} characters`,
+    });
+  }
+  return copy;
 }
 
 /**

@@ -92,8 +92,10 @@ async function startGame(account) {
     onRefresh() {
       if (getElement("room-name").textContent !== session.room.name) drawExits(session);
       getElement("room-name").textContent = session.room.name;
-      getElement("status").textContent = describeStatus(session.status);
       view.drawRoom(session.room, account.player);
+    },
+    onSheet(status) {
+      getElement("status").textContent = describeStatus(status);
     },
     onEvent(name, data) {
       if (name === "moved") view.moveMarker(data);

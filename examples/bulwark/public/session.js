@@ -1,5 +1,5 @@
 // One player's connection and the state that the page shows. The client library retries calls and
-// resumes subscriptions, so nothing here handles the failure of a worker.
+// resumes subscriptions and watches, so nothing here handles the failure of a worker.
 import { LeaseholdClient, LeaseholdError } from "/client/index.js";
 
 /** @typedef {{player: string, name: string, token: string, urls: string[]}} Account */
@@ -18,6 +18,7 @@ import { LeaseholdClient, LeaseholdError } from "/client/index.js";
 /**
  * @typedef {object} SessionListener
  * @property {() => void} onRefresh `status` and `room` have been read again
+ * @property {(status: Status) => void} onSheet the character sheet has changed, for any reason
  * @property {(name: string, data: any) => void} onEvent an event of the room or of the player
  * @property {(status: {connected: boolean, url: string}) => void} onConnection
  * @property {(error: unknown) => void} onError
@@ -61,6 +62,8 @@ export class Session {
   async joinGame(name) {
     await this.callObject(this.#player, "join", { name });
     await this.#subscribeToEvents(this.#player, this.#listener.onError);
+    const { onSheet, onError } = this.#listener;
+    await this.#client.watch(this.#player, "getStatus", {}, { onChange: onSheet, onError });
     await this.refreshState();
   }
 

@@ -244,14 +244,17 @@ export default defineObject({
   queries: {
     look: (ctx) => ctx.call(getRoom(ctx), "describe"),
 
+    /** Called back by shops and the auction house during a purchase. */
+    getBudget: (ctx) => ctx.balances.get("gold"),
+  },
+
+  views: {
+    /** The character sheet. Like any view, it can also be called as a query. */
     getStatus(ctx) {
       const { name, room, x, y, health } = ctx.state;
       const items = ctx.inventory.list({});
       return { name, room, x, y, health, gold: ctx.balances.get("gold"), items };
     },
-
-    /** Called back by shops and the auction house during a purchase. */
-    getBudget: (ctx) => ctx.balances.get("gold"),
   },
 
   playerAccess: {

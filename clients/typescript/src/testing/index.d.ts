@@ -1,4 +1,4 @@
-import type { CallOptions, CallResult, ObjectEvent } from "../index.js";
+import type { CallOptions, CallResult, ObjectEvent, Watch, WatchOptions } from "../index.js";
 
 export { LeaseholdError, RefusedError } from "../index.js";
 
@@ -80,6 +80,16 @@ export interface TestWorld {
     args?: unknown,
     options?: TestCallOptions,
   ): Promise<CallResult<Result>>;
+  /**
+   * Watches a view, as `player` if given. While a watch is open, each request but `advanceTime` ends 20 ms later, so that the
+   * watch shows its changes. Without `onError`, the end of a watch is an {@link UncaughtError}.
+   */
+  watch<Value = any>(
+    objectId: string,
+    view: string,
+    args?: unknown,
+    options?: WatchOptions<Value> & { player?: string },
+  ): Promise<Watch<Value>>;
   /** Rejects with `not_found` if the object does not exist. */
   inspect<State = any>(objectId: string): Promise<Inspection<State>>;
   /** Creates all of `objects` or none, without running `init` or a hook. */

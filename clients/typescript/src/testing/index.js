@@ -31,16 +31,17 @@ export async function createTestWorld(
     get timeMs() {
       return session.timeMs;
     },
-    async call(objectId, method, args = {}, { callId, player, caller = player ?? "service", timeoutMs = 30_000 } = {}) {
-      if (player !== undefined && caller !== player)
-        throw new TypeError(`player (${player}) cannot act for caller (${caller})`);
+    async watch(objectId, view, args = {}, options = {}) {
+      return session.startWatch(
+        { ...describeRequest(objectId, args, options), view: requireString("view", view) },
+        options,
+      );
+    },
+    async call(objectId, method, args = {}, { callId, timeoutMs = 30_000, ...identity } = {}) {
       return session.sendRequest("Invoke", {
-        objectId: requireString("objectId", objectId),
+        ...describeRequest(objectId, args, identity),
         method: requireString("method", method),
-        argumentsJson: requireString("the JSON of args", JSON.stringify(args, rejectLossyValue)),
         callId: callId === undefined ? null : requireString("callId", callId),
-        caller: requireString("caller", caller),
-        isPlayer: player !== undefined,
         timeoutMs: requireInteger("timeoutMs", timeoutMs, 1, MAX_TIMEOUT_MS),
       });
     },
@@ -73,6 +74,24 @@ export async function createTestWorld(
       await session.sendRequest("Deploy", { directory: toPath(nextDirectory) });
     },
     close: () => session.close(),
+  };
+}
+
+/**
+ * Returns the fields that calls and watches share.
+ *
+ * @param {string} objectId
+ * @param {unknown} args
+ * @param {{ player?: string, caller?: string }} identity
+ */
+function describeRequest(objectId, args, { player, caller = player ?? "service" }) {
+  if (player !== undefined && caller !== player)
+    throw new TypeError(`player (${player}) cannot act for caller (${caller})`);
+  return {
+    objectId: requireString("objectId", objectId),
+    argumentsJson: requireString("the JSON of args", JSON.stringify(args, rejectLossyValue)),
+    caller: requireString("caller", caller),
+    isPlayer: player !== undefined,
   };
 }
 

@@ -1,7 +1,9 @@
 /** @import { HostProcess } from "./host-process.js" */
 /** @import { LogEntry, UncaughtError } from "./index.js" */
+/** @import { WatchOptions } from "../index.js" */
 import { setImmediate } from "node:timers";
 import { createError, LeaseholdError } from "../errors.js";
+import { ViewCopy } from "../view-copy.js";
 
 // A test runner's fake timers must not stop the world.
 const scheduleImmediate = setImmediate;
@@ -28,6 +30,9 @@ export class WorldSession {
   /** @type {Map<number, { resolve(result: any): void, reject(error: unknown): void }>} */
   #openRequests = new Map();
   #isStepping = false;
+  #watchCount = 0;
+  /** @type {Map<number, { copy: ViewCopy, onError(error: LeaseholdError): void }>} */
+  #watches = new Map();
   /** @type {Promise<void> | undefined} */
   #closed;
 
@@ -61,6 +66,24 @@ export class WorldSession {
     });
   }
 
+  /**
+   * @param {{ objectId: string, view: string }} fields
+   * @param {WatchOptions<any>} options
+   */
+  async startWatch(fields, options) {
+    const watchId = ++this.#watchCount;
+    const copy = new ViewCopy(options);
+    const { objectId, view: method } = fields;
+    const onError = options.onError?.bind(options) ?? (({ message }) => this.#onError({ objectId, method, message }));
+    this.#watches.set(watchId, { copy, onError });
+    await this.sendRequest("StartWatch", { watchId, ...fields });
+    return copy.createHandle(() => {
+      // It is sent with the next request, because no time may pass before that.
+      if (!this.#watches.delete(watchId)) return;
+      this.#unsentRequests.push({ id: ++this.#requestCount, request: { type: "CloseWatch", watchId } });
+    });
+  }
+
   close() {
     return (this.#closed ??= this.sendRequest("Close").finally(() =>
       this.#rejectRequests(new Error("the test world was closed while this request was pending")),
@@ -76,6 +99,11 @@ export class WorldSession {
         this.timeMs = output.timeMillis;
         for (const entry of output.logs) this.#onLog(entry);
         for (const error of output.errors) this.#onError(error);
+        for (const { watchId, problem, ...update } of output.watchMessages) {
+          const watch = this.#watches.get(watchId);
+          if (problem) watch?.onError(createError(problem));
+          else watch?.copy.applyUpdate(update);
+        }
         for (const { id, result, problem } of output.responses) {
           const request = this.#openRequests.get(id);
           this.#openRequests.delete(id);

@@ -353,7 +353,7 @@ internal static class ClientTest
         }
     }
 
-    private static async Task WaitUntil(Func<bool> condition)
+    internal static async Task WaitUntil(Func<bool> condition)
     {
         for (int attempt = 0; !condition(); attempt++)
         {
@@ -362,7 +362,7 @@ internal static class ClientTest
         }
     }
 
-    private static async Task<LeaseholdException> AssertFails(string expectedCode, Task task)
+    internal static async Task<LeaseholdException> AssertFails(string expectedCode, Task task)
     {
         try
         {
@@ -381,7 +381,7 @@ internal static class ClientTest
         AssertEqual(expected, actual.ConvertTo<T>());
     }
 
-    private static void AssertEqual<T>(T expected, T actual)
+    internal static void AssertEqual<T>(T expected, T actual)
     {
         if (!Equals(expected, actual)) throw new Exception($"expected {expected}, but got {actual}");
     }

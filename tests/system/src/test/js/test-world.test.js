@@ -67,6 +67,40 @@ test("gives the results and errors of the client", async (context) => {
   assert.deepEqual(await world.listEvents("box/1", { after: 1 }), [{ eventId: 2, name: "added", data: 2 }]);
 });
 
+test("keeps watches current across calls, timers, reloads and deployments", async (context) => {
+  const addView = (view) => ({
+    "scripts/box.js": BOX_SCRIPT.replace(
+      "playerAccess: {",
+      `views: { sheet: (ctx) => ${view} }, playerAccess: { sheet: "self",`,
+    ),
+  });
+  const world = await startWorld(context, { failoverAtEveryAwait: true }, addView("ctx.state"));
+  await assert.rejects(world.watch("box/1", "sheet"), { code: "not_found" });
+  await world.call("box/1", "add");
+  await assert.rejects(world.watch("box/1", "sheet", {}, { player: "box/2" }), { code: "forbidden" });
+  const counts = [];
+  const sheet = await world.watch(
+    "box/1",
+    "sheet",
+    {},
+    { player: "box/1", onChange: ({ count }) => counts.push(count) },
+  );
+  const closed = await world.watch("box/1", "sheet");
+  closed.close();
+
+  await world.call("box/1", "add");
+  assert.deepEqual([sheet.value, sheet.version, closed.value], [{ count: 2 }, 2, { count: 1 }]);
+  await world.call("box/1", "addLater", { delayMs: 10 });
+  assert.deepEqual(counts, [1, 2, 3]);
+  await world.call("box/1", "schedule", { delayMs: 29 * DAY_MS });
+  await world.advanceTime(30 * DAY_MS);
+  assert.ok(sheet.value.firedAtMs > 0);
+  await assert.rejects(
+    world.deploy(writeWorld(context, addView('refuse("closed")'))).then(() => world.advanceTime(1000)),
+    /box\/1 sheet: refused: closed/,
+  );
+});
+
 test("repeats an execution only for the same seed", async (context) => {
   const rollDice = async (seed) => {
     const world = await startWorld(context, { seed });

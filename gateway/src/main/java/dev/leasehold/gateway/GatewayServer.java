@@ -287,6 +287,10 @@ public final class GatewayServer implements AutoCloseable {
             sumOver(loop -> loop.forwarder().getSubscriptionCount()))
         .description("Clients' event subscriptions")
         .register(registry);
+    Gauge.builder(
+            "leasehold.gateway.watches", loops, sumOver(loop -> loop.forwarder().getWatchCount()))
+        .description("Clients' watches of views")
+        .register(registry);
     FunctionCounter.builder(
             "leasehold.gateway.evictions",
             loops,

@@ -3,6 +3,7 @@ package dev.leasehold.script;
 import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.script.engine.LoggedInstance;
+import dev.leasehold.script.view.ViewEvaluator;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -237,6 +238,9 @@ public interface ScriptInstance {
    * Takes a result of {@link #findDeferredHandler}. Requires that {@link #needsReload} is false.
    */
   @Nullable StepResult runDeferredStep(long handlerId, ScriptHost host);
+
+  /** Requires that {@link #needsReplay} is false, and that no other evaluator is open. */
+  ViewEvaluator openViewEvaluator();
 
   boolean hasDelta();
 

@@ -135,8 +135,8 @@ declare module "leasehold" {
     burn(currency: string, amount: number): void;
   }
 
-  /** What read-only code may use. Any change to the state, at any depth, fails. */
-  export interface QueryContext<S = any> {
+  /** What a view may use. Any change to the state, at any depth, fails. */
+  export interface ViewContext<S = any> {
     readonly id: ObjectId;
     /** The calling or sending object, or the token's subject; `null` in a tick or timer. */
     readonly caller: string | null;
@@ -154,6 +154,10 @@ declare module "leasehold" {
     readonly tickNumber: number;
     /** The time between that tick and the one before. */
     readonly elapsedMs: number;
+  }
+
+  /** What other read-only code may use. */
+  export interface QueryContext<S = any> extends ViewContext<S> {
     /** Runs a method or query once. Other handlers may change the state while this one waits. */
     call(id: ObjectId, method: string, args?: unknown): Promise<any>;
   }
@@ -217,7 +221,9 @@ declare module "leasehold" {
     methods?: Record<string, (ctx: Context<NoInfer<S>>, args: any) => unknown>;
     /** Read-only; they may call only other queries. */
     queries?: Record<string, (ctx: QueryContext<NoInfer<S>>, args: any) => unknown>;
-    /** What player tokens may call: on any object, or only their own. The key `events` permits subscribing. */
+    /** Synchronous queries of this object alone. Clients can watch them, and get each change of the result. */
+    views?: Record<string, (ctx: ViewContext<NoInfer<S>>, args: any) => unknown>;
+    /** What player tokens may call or watch: on any object, or only their own. The key `events` permits subscribing. */
     playerAccess?: Record<string, "any" | "self">;
     /** Runs on the object that is a player token's subject, before that client's calls. */
     onConnect?(ctx: Context<NoInfer<S>>, session: Session): unknown;

@@ -117,7 +117,8 @@ final class Connection {
     socket.whenCompleteAsync((webSocket, error) -> finishConnecting(error), executor);
   }
 
-  void sendRequest(ObjectNode request, Consumer<JsonNode> responseHandler) {
+  /** Returns the ID that the request got. */
+  long sendRequest(ObjectNode request, Consumer<JsonNode> responseHandler) {
     long requestId = nextRequestId++;
     // The ID comes first, so that the server can attribute an error in the rest of the message.
     String text = Json.MAPPER.createObjectNode().put("id", requestId).setAll(request).toString();
@@ -135,6 +136,7 @@ final class Connection {
     if (sentLength - Math.max(confirmedLength, lastPingOffset) > PING_AFTER_CHARACTERS) {
       sendPing();
     }
+    return requestId;
   }
 
   void close() {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A thread-safe client that hides failovers: it assigns call IDs, retries across gateways and
- * resumes subscriptions.
+ * resumes subscriptions and watches.
  *
  * <pre>{@code
  * try (LeaseholdClient client = LeaseholdClient.builder(gatewayUrls, () -> token).build()) {
@@ -105,6 +105,33 @@ public final class LeaseholdClient implements AutoCloseable {
   }
 
   /**
+   * Watches a view, and waits for its first value.
+   *
+   * @param arguments anything that Jackson can serialize; null means <code>{}</code>
+   * @throws LeaseholdException on a final error or when the call timeout has passed
+   */
+  public Watch watch(
+      String objectId, String view, @Nullable Object arguments, Consumer<ViewUpdate> listener) {
+    return watch(objectId, view, arguments, null, listener);
+  }
+
+  /** Like the other overload, on behalf of {@code caller}. That needs a service or admin token. */
+  public Watch watch(
+      String objectId,
+      String view,
+      @Nullable Object arguments,
+      @Nullable String caller,
+      Consumer<ViewUpdate> listener) {
+    Watch watch =
+        new Watch(
+            PendingCall.createWatchRequest(objectId, view, arguments, caller),
+            listener,
+            closed -> executor.execute(() -> session.watches.removeWatch(closed)));
+    runInSession(() -> session.watches.addWatch(watch, callTimeout));
+    return awaitResult(watch.started);
+  }
+
+  /**
    * Answers {@code ctx.callService(service, ...)}, up to 32 requests at a time, and shares the
    * requests with other processes. It needs a service token.
    *
@@ -185,7 +212,7 @@ public final class LeaseholdClient implements AutoCloseable {
     return executor.isShutdown();
   }
 
-  /** Closes the connection, fails unfinished calls and ends all subscriptions. */
+  /** Closes the connection, fails unfinished calls and ends all subscriptions and watches. */
   @Override
   public synchronized void close() {
     executor.execute(

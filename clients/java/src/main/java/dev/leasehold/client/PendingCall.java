@@ -62,6 +62,16 @@ final class PendingCall {
     }
   }
 
+  /** Returns the request that watches {@code view}. It has the limits of a call. */
+  static ObjectNode createWatchRequest(
+      String objectId, String view, @Nullable Object arguments, @Nullable String caller) {
+    CallOptions options =
+        caller == null ? CallOptions.DEFAULTS : CallOptions.DEFAULTS.withCaller(caller);
+    ObjectNode request = new PendingCall(objectId, view, arguments, options).request;
+    request.remove("method");
+    return request.put("op", "watch").put("view", view);
+  }
+
   /** Returns false if a request with {@code name} could end the connection. */
   static boolean canSendName(String name) {
     return name.length() <= MAX_NAME_LENGTH && UTF_8.newEncoder().canEncode(name);

@@ -16,10 +16,11 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 
 /**
- * Keeps calls and subscriptions alive across the connections of a {@link Connector}.
+ * Keeps calls, subscriptions and watches alive across the connections of a {@link Connector}.
  * Single-threaded.
  */
 final class Session implements Connector.Listener {
+  final WatchTable watches;
   private final Connector connector;
   private final ServerClock serverClock;
   private final UnresolvedCalls unresolvedCalls = new UnresolvedCalls();
@@ -41,6 +42,7 @@ final class Session implements Connector.Listener {
     connector = new Connector(settings, httpClient, executor, this);
     this.serverClock = serverClock;
     this.executor = executor;
+    watches = new WatchTable(connector, executor, this::reconnectIfNeeded);
   }
 
   void connect() {
@@ -101,11 +103,16 @@ final class Session implements Connector.Listener {
   void close() {
     connector.close();
     subscriptions.values().forEach(Subscription::close);
+    watches.closeWatches();
     failAllRequests(ErrorCode.UNAVAILABLE, "the client was closed");
   }
 
   @Override
   public void onNotification(JsonNode message) {
+    if (message.has("watch")) {
+      watches.handleMessage(message.path("watch").asLong(), message);
+      return;
+    }
     Subscription subscription = subscriptions.get(message.path("object").asText());
     if (subscription == null) {
       return;
@@ -145,6 +152,7 @@ final class Session implements Connector.Listener {
     updateSubject(identity.path("subject").asText());
     serverClock.synchronize(identity.path("serverTime").asLong());
     subscriptions.values().forEach(subscription -> sendSubscription(subscription, 0));
+    watches.resendWatches();
     calls.forEach(call -> sendCall(call, 0));
   }
 
@@ -251,6 +259,7 @@ final class Session implements Connector.Listener {
 
   private void failAllRequests(ErrorCode code, String message) {
     List.copyOf(calls).forEach(call -> call.abandon(code, message));
+    watches.failAllWatches(code, message);
     for (Subscription subscription : List.copyOf(subscriptions.values())) {
       failSubscription(subscription, new LeaseholdException(code, message, null));
     }
@@ -273,7 +282,7 @@ final class Session implements Connector.Listener {
         && connector.leaveUnavailableGateway(description);
   }
 
-  private static String describeTimeout(Duration timeout, String lastError) {
+  static String describeTimeout(Duration timeout, String lastError) {
     return "timed out after %d ms; last error: %s"
         .formatted(MILLISECONDS.convert(timeout), lastError);
   }

@@ -122,7 +122,9 @@ final class ObjectRoutes {
             "methods",
             type == null ? List.of() : type.methods(),
             "queries",
-            type == null ? List.of() : type.queries()));
+            type == null ? List.of() : type.queries(),
+            "views",
+            type == null ? List.of() : type.views()));
   }
 
   private static @Nullable String findQuarantineReason(ObjectHeader header) {

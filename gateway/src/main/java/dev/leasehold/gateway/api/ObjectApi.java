@@ -10,6 +10,7 @@ import dev.leasehold.gateway.forwarding.LongPoll;
 import dev.leasehold.gateway.forwarding.SessionRegistry;
 import dev.leasehold.gateway.forwarding.Subscriber;
 import dev.leasehold.gateway.forwarding.Subscription;
+import dev.leasehold.gateway.forwarding.Watch;
 import dev.leasehold.gateway.forwarding.WorldView;
 import dev.leasehold.gateway.json.JsonInput;
 import dev.leasehold.protocol.CallIds;
@@ -17,6 +18,7 @@ import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.auth.Role;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ObjectRequest;
+import dev.leasehold.protocol.object.WatchRequest;
 import dev.leasehold.protocol.shard.CallKey;
 import dev.leasehold.protocol.shard.GatewayMessage.CallMode;
 import dev.leasehold.transport.EventLoop;
@@ -32,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 public final class ObjectApi {
   /** The scope of operators' call IDs. */
   private static final String OPERATOR = "leasehold:operator";
+
+  /** The gateway, the shard and the worker each keep them while the watch lasts. */
+  private static final int MAX_WATCH_ARGUMENT_BYTES = 4 << 10;
 
   private static final ObjectReply.Failure SESSION_REQUIRED =
       new ObjectReply.Failure(ErrorCode.UNAVAILABLE, "the connection's session has not begun");
@@ -110,7 +115,7 @@ public final class ObjectApi {
       Consumer<ObjectReply> replyConsumer) {
     long startNanos = loop.getNanoTime();
     admitRequest(principal, invocation.arguments().json().length, startNanos);
-    String caller = invocation.caller() == null ? principal.subject() : invocation.caller();
+    String caller = resolveCaller(principal, invocation);
     String callId =
         invocation.callId() == null
             ? createCallId(invocation.caller() == null ? random : secureRandom)
@@ -119,9 +124,6 @@ public final class ObjectApi {
     if (principal.role() == Role.PLAYER) {
       // With the rate limit, this bounds a player's share of the pending calls.
       timeoutMillis = Math.min(timeoutMillis, Call.DEFAULT_TIMEOUT_MILLIS);
-      if (!caller.equals(principal.subject())) {
-        throw new ApiException(ErrorCode.FORBIDDEN, "a player cannot act for another caller");
-      }
       PlayerQuotas.requireExpiringCallId(CallIds.normalize(callId), clockMillis.getAsLong());
     }
     // The reply callback must not keep the invocation alive.
@@ -182,17 +184,70 @@ public final class ObjectApi {
     Subscription subscription =
         new Subscription(principal.role(), principal.subject(), objectId, afterNumber, subscriber);
     if (principal.role() == Role.PLAYER) {
-      if (share == null) {
-        quotas.acquireSubscription(principal.subject());
-        subscription.addEndAction(() -> quotas.releaseSubscription(principal.subject()));
-      } else {
-        share.acquireSubscription();
-        subscription.addEndAction(share::releaseSubscription);
-      }
+      subscription.addEndAction(acquireSubscription(principal, share));
       subscription.setReplayObserver(
           byteCount -> quotas.chargeReplay(principal.subject(), byteCount));
     }
     return subscription;
+  }
+
+  /**
+   * Returns a watch that counts as one of the principal's subscriptions, for {@link #startWatch}.
+   */
+  Watch createWatch(
+      Principal principal,
+      InvocationRequest invocation,
+      Watch.Listener listener,
+      PlayerQuotas.@Nullable SessionShare share) {
+    byte[] arguments = invocation.arguments().json();
+    admitRequest(principal, arguments.length, loop.getNanoTime());
+    if (arguments.length > MAX_WATCH_ARGUMENT_BYTES) {
+      throw new ApiException(
+          ErrorCode.TOO_LARGE,
+          "the arguments of a watch (%d bytes) exceed the limit of %d bytes"
+              .formatted(arguments.length, MAX_WATCH_ARGUMENT_BYTES));
+    }
+    boolean isFromPlayer = principal.role() == Role.PLAYER;
+    Watch watch =
+        new Watch(
+            invocation.objectId(),
+            new WatchRequest(
+                invocation.method(), arguments, resolveCaller(principal, invocation), isFromPlayer),
+            listener);
+    if (isFromPlayer) {
+      watch.addEndAction(acquireSubscription(principal, share));
+    }
+    return watch;
+  }
+
+  void startWatch(Watch watch) {
+    forwarder.startWatch(watch);
+  }
+
+  /** Adds the size of a watch's first value to the cost of a player's request. */
+  void chargeSnapshot(Principal principal, int byteCount) {
+    if (principal.role() == Role.PLAYER) {
+      quotas.chargeReplay(principal.subject(), byteCount);
+    }
+  }
+
+  /** Returns the action that releases the player's subscription. */
+  private Runnable acquireSubscription(
+      Principal player, PlayerQuotas.@Nullable SessionShare share) {
+    if (share == null) {
+      quotas.acquireSubscription(player.subject());
+      return () -> quotas.releaseSubscription(player.subject());
+    }
+    share.acquireSubscription();
+    return share::releaseSubscription;
+  }
+
+  private static String resolveCaller(Principal principal, InvocationRequest invocation) {
+    String caller = invocation.caller() == null ? principal.subject() : invocation.caller();
+    if (principal.role() == Role.PLAYER && !caller.equals(principal.subject())) {
+      throw new ApiException(ErrorCode.FORBIDDEN, "a player cannot act for another caller");
+    }
+    return caller;
   }
 
   /** {@code onEviction} runs on this loop. */

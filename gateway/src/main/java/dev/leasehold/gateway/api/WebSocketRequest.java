@@ -27,6 +27,8 @@ final class WebSocketRequest {
 
   private byte @Nullable [] idJson;
   private @Nullable String method;
+  private @Nullable String view;
+  private byte @Nullable [] watchIdJson;
   private @Nullable String callId;
   private @Nullable String caller;
   private Arguments arguments = Arguments.EMPTY;
@@ -61,7 +63,22 @@ final class WebSocketRequest {
         timeoutMillis);
   }
 
-  static String requireMember(String name, @Nullable String value) {
+  /** The invocation's method is the view. */
+  InvocationRequest toViewInvocation() {
+    return new InvocationRequest(
+        requireMember("object", objectId),
+        requireMember("view", view),
+        arguments,
+        null,
+        caller,
+        timeoutMillis);
+  }
+
+  byte[] requireWatchIdJson() {
+    return requireMember("watch", watchIdJson);
+  }
+
+  static <T> T requireMember(String name, @Nullable T value) {
     if (value == null) {
       throw JsonInput.createError(name + " is required");
     }
@@ -82,6 +99,8 @@ final class WebSocketRequest {
         case "op" -> operation = readString(parser);
         case "object" -> objectId = readString(parser);
         case "method" -> method = readString(parser);
+        case "view" -> view = readString(parser);
+        case "watch" -> watchIdJson = readId(parser, message);
         case "args" -> arguments = Arguments.readMember(parser, message);
         case "callId" -> callId = readString(parser);
         case "caller" -> caller = readString(parser);
@@ -123,7 +142,10 @@ final class WebSocketRequest {
     if (!(token.isNumeric() || token == JsonToken.VALUE_STRING)
         || parser.getTextLength() > MAX_ID_LENGTH) {
       throw JsonInput.createError(
-          "id must be a number or a string of at most " + MAX_ID_LENGTH + " characters");
+          parser.currentName()
+              + " must be a number or a string of at most "
+              + MAX_ID_LENGTH
+              + " characters");
     }
     return Arrays.copyOfRange(
         message,

@@ -26,7 +26,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** One client's requests and subscriptions in the protocol of {@code docs/websocket.md}. */
+/**
+ * One client's requests, subscriptions and watches in the protocol of {@code docs/websocket.md}.
+ */
 final class WebSocketSession implements WebSocketConnection.Listener {
   private static final int AUTHENTICATION_TIMEOUT_SECONDS = 10;
   private static final int MAX_SUBSCRIPTIONS = 100_000;
@@ -46,6 +48,10 @@ final class WebSocketSession implements WebSocketConnection.Listener {
   private final Set<SocketSubscriber> outdatedSubscribers = new LinkedHashSet<>();
 
   private final PlayerSession session;
+
+  /** Null until the first watch. */
+  private @Nullable SocketWatches watches;
+
   private @Nullable Principal principal;
   private PlayerQuotas.@Nullable SessionShare quotaShare;
   private int unauthenticatedSeconds;
@@ -83,14 +89,15 @@ final class WebSocketSession implements WebSocketConnection.Listener {
       request.parseMessage(message);
       byte[] idJson = request.getIdJson();
       switch (WebSocketRequest.requireMember("op", request.operation)) {
-        case "call", "subscribe", "unsubscribe" -> admitObjectRequest(request, message.length);
+        case "call", "subscribe", "unsubscribe", "watch", "unwatch" ->
+            admitObjectRequest(request, message.length);
         case "authenticate" -> authenticate(request);
         case "ping" ->
             socket.sendMessage(
                 beginResult(idJson).putNumber("serverTime", api.getTimeMillis()).endObject());
         default ->
             throw JsonInput.createError(
-                "op must be call, subscribe, unsubscribe, authenticate or ping");
+                "op must be call, subscribe, unsubscribe, watch, unwatch, authenticate or ping");
       }
     } catch (ApiException error) {
       refuseRequest(request, error);
@@ -142,6 +149,11 @@ final class WebSocketSession implements WebSocketConnection.Listener {
                     : null,
                 reply -> sendReply(idJson, reply));
         case "subscribe" -> subscribe(request);
+        case "watch" -> getWatches().startWatch(requirePrincipal(), request, getQuotaShare());
+        case "unwatch" -> {
+          getWatches().cancelWatch(request.requireWatchIdJson());
+          socket.sendMessage(beginResult(idJson).endObject());
+        }
         default -> {
           cancelSubscription(WebSocketRequest.requireMember("object", request.objectId));
           socket.sendMessage(beginResult(idJson).endObject());
@@ -179,11 +191,13 @@ final class WebSocketSession implements WebSocketConnection.Listener {
       attachToSession(principal);
       List.copyOf(outdatedSubscribers).forEach(SocketSubscriber::sendPosition);
       outdatedSubscribers.clear();
+      resumeWatches();
     }
   }
 
   @Override
   public void onWritable() {
+    resumeWatches();
     if (hasSkippedEvents) {
       hasSkippedEvents = false;
       List.copyOf(subscribers.values()).forEach(subscriber -> subscriber.subscription.resume());
@@ -204,6 +218,35 @@ final class WebSocketSession implements WebSocketConnection.Listener {
 
   private void cancelSubscriptions() {
     List.copyOf(subscribers.values()).forEach(subscriber -> subscriber.subscription.cancel());
+    if (watches != null) {
+      watches.cancelAllWatches();
+    }
+  }
+
+  private SocketWatches getWatches() {
+    if (watches == null) {
+      watches =
+          new SocketWatches(
+              socket, api, () -> authenticator.isValid(requireNonNull(principal)), this::sendReply);
+    }
+    return watches;
+  }
+
+  private void resumeWatches() {
+    if (watches != null) {
+      watches.resumeWatches();
+    }
+  }
+
+  /** Returns null for a connection without a session key. */
+  private PlayerQuotas.@Nullable SessionShare getQuotaShare() {
+    String sessionKey = session.getKey();
+    if (quotaShare == null && sessionKey != null) {
+      quotaShare =
+          api.createSessionShare(
+              requirePrincipal().subject(), sessionKey, this::closeAfterEviction);
+    }
+    return quotaShare;
   }
 
   private Principal requirePrincipal() {
@@ -274,12 +317,6 @@ final class WebSocketSession implements WebSocketConnection.Listener {
           "too_many_subscriptions",
           null);
     }
-    String sessionKey = session.getKey();
-    if (quotaShare == null && sessionKey != null) {
-      quotaShare =
-          api.createSessionShare(
-              requirePrincipal().subject(), sessionKey, this::closeAfterEviction);
-    }
     SocketSubscriber subscriber =
         new SocketSubscriber(request.getIdJson(), objectId, request.afterNumber);
     subscribers.put(objectId, subscriber);
@@ -335,7 +372,7 @@ final class WebSocketSession implements WebSocketConnection.Listener {
     SocketSubscriber(byte[] idJson, String objectId, long afterNumber) {
       this.idJson = idJson;
       this.subscription =
-          api.createSubscription(requirePrincipal(), objectId, afterNumber, this, quotaShare);
+          api.createSubscription(requirePrincipal(), objectId, afterNumber, this, getQuotaShare());
       this.objectIdJson = JsonOutput.quoteString(objectId);
     }
 

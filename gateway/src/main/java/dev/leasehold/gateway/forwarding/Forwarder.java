@@ -34,9 +34,11 @@ public final class Forwarder implements Link.Listener {
   private final List<ShardCalls> shardCalls = new ArrayList<>();
   private final List<ShardSubscriptions> shardSubscriptions = new ArrayList<>();
   private @Nullable ShardMap shardMap;
+  private final List<ShardWatches> shardWatches = new ArrayList<>();
   private final CallBudget budget = new CallBudget();
   private WorldView world = WorldView.INITIAL;
   private int subscriptionCount;
+  private int watchCount;
 
   public Forwarder(EventLoop loop, ShardLinks links) {
     this.loop = loop;
@@ -50,6 +52,7 @@ public final class Forwarder implements Link.Listener {
       ShardCalls calls = new ShardCalls(shardId, loop, () -> world, links, budget);
       shardCalls.add(calls);
       shardSubscriptions.add(new ShardSubscriptions(shardId, loop, calls::isCutOff));
+      shardWatches.add(new ShardWatches(shardId, loop, calls::isCutOff));
     }
     return this;
   }
@@ -76,7 +79,11 @@ public final class Forwarder implements Link.Listener {
     return subscriptionCount;
   }
 
-  /** Adopts {@code view} if it is newer, and ends the subscriptions that it no longer permits. */
+  public int getWatchCount() {
+    return watchCount;
+  }
+
+  /** Adopts {@code view} if it is newer, and ends the subscriptions and watches that it forbids. */
   public void updateWorld(WorldView view) {
     if (view.getVersion() <= world.getVersion()) {
       return;
@@ -95,6 +102,7 @@ public final class Forwarder implements Link.Listener {
       }
       shard.listSubscriptions().forEach(this::enforceAccess);
     }
+    shardWatches.forEach(shard -> shard.listWatches().forEach(this::enforceWatchAccess));
   }
 
   /** Passes exactly one reply to {@code replyConsumer}, possibly before returning. */
@@ -116,7 +124,41 @@ public final class Forwarder implements Link.Listener {
     } else if (refusal == null) {
       addSubscription(subscription);
     } else {
-      confirmRefusal(subscription, refusal);
+      confirmRefusal(
+          subscription.objectId,
+          refusal,
+          subscription::fail,
+          () -> {
+            enforceAccess(subscription);
+            addSubscription(subscription);
+          });
+    }
+  }
+
+  /** Starts or fails {@code watch}, possibly before returning. */
+  public void startWatch(Watch watch) {
+    watchCount++;
+    watch.addEndAction(() -> watchCount--);
+    ObjectReply.Failure refusal = world.findWatchRefusal(watch.objectId, watch.request);
+    Runnable addWatch =
+        () -> {
+          enforceWatchAccess(watch);
+          watch.start(shardWatches.get(getShardId(watch.objectId)));
+        };
+    if (shardCalls.isEmpty()) {
+      watch.fail(createNotConnectedFailure());
+    } else if (refusal == null) {
+      addWatch.run();
+    } else {
+      confirmRefusal(watch.objectId, refusal, watch::fail, addWatch);
+    }
+  }
+
+  /** The object's owner applies the rules of its own release to each update as well. */
+  private void enforceWatchAccess(Watch watch) {
+    ObjectReply.Failure refusal = world.findWatchRefusal(watch.objectId, watch.request);
+    if (refusal != null) {
+      watch.fail(refusal);
     }
   }
 
@@ -124,6 +166,7 @@ public final class Forwarder implements Link.Listener {
   public void onLinkOpened(int groupId, Link link) {
     // Subscriptions go first, so that they see the events of the calls that were made after them.
     shardSubscriptions.get(groupId).openLink(link);
+    shardWatches.get(groupId).openLink(link);
     shardCalls.get(groupId).openLink(link);
   }
 
@@ -134,23 +177,30 @@ public final class Forwarder implements Link.Listener {
       results.responses().forEach(shardCalls.get(groupId)::handleResponse);
     } else if (message instanceof GatewayMessage.Subscribed subscribed) {
       shardSubscriptions.get(groupId).handleSubscribed(subscribed);
+    } else if (message instanceof GatewayMessage.ViewUpdate update) {
+      shardWatches.get(groupId).handleUpdate(update);
     }
   }
 
   @Override
   public void onLinkClosed(int groupId) {
     shardSubscriptions.get(groupId).closeLink();
+    shardWatches.get(groupId).closeLink();
     shardCalls.get(groupId).closeLink();
   }
 
   /**
-   * A release that permits the subscription may be active already. The shard answers a lookup only
-   * under current settings, so access is checked again after one.
+   * A release that permits the request may be active already. The shard answers a lookup only under
+   * current settings, so {@code checkAgain} runs after one.
    */
-  private void confirmRefusal(Subscription subscription, ObjectReply.Failure refusal) {
+  private void confirmRefusal(
+      String objectId,
+      ObjectReply.Failure refusal,
+      Consumer<ObjectReply.Failure> onFailure,
+      Runnable checkAgain) {
     submitCall(
         new Call(
-            subscription.objectId,
+            objectId,
             UNUSED_KEY,
             0,
             new ObjectRequest.Inspect(),
@@ -159,10 +209,9 @@ public final class Forwarder implements Link.Listener {
         reply -> {
           if (reply instanceof ObjectReply.Failure failure
               && !failure.withRetrySafe(false).equals(refusal)) {
-            subscription.fail(failure);
+            onFailure.accept(failure);
           }
-          enforceAccess(subscription);
-          addSubscription(subscription);
+          checkAgain.run();
         });
   }
 

@@ -4,6 +4,7 @@ import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.auth.Role;
 import dev.leasehold.protocol.object.ObjectReply;
+import dev.leasehold.protocol.object.WatchRequest;
 import dev.leasehold.protocol.release.Canary;
 import dev.leasehold.protocol.release.PlayerAccess;
 import dev.leasehold.protocol.release.Release;
@@ -138,6 +139,16 @@ public final class WorldView {
     return isPermitted(role, subject, objectId, type.playerAccess().get(TypeManifest.EVENTS))
         ? null
         : createForbiddenFailure(subject, objectId, TypeManifest.EVENTS);
+  }
+
+  ObjectReply.@Nullable Failure findWatchRefusal(String objectId, WatchRequest request) {
+    TypeManifest type = findType(objectId);
+    if (type != null && !type.views().contains(request.view())) {
+      return new ObjectReply.Failure(
+          ErrorCode.NOT_FOUND, "type " + type.name() + " has no view " + request.view());
+    }
+    Role role = request.isFromPlayer() ? Role.PLAYER : Role.SERVICE;
+    return planCall(role, request.subject(), objectId, request.view()).refusal();
   }
 
   private static boolean isPermitted(

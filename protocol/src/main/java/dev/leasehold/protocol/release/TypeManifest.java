@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
  * @param playerAccess by method or query name; the key {@link #EVENTS} permits subscribing
  * @param hooks the defined exchange, session and subscription hooks
  * @param reverseMigrations the versions from which the state can return to the previous one
+ * @param views the {@code queries} that are synchronous and can be watched
  */
 public record TypeManifest(
     String name,
@@ -22,13 +23,14 @@ public record TypeManifest(
     boolean autoCreate,
     Map<String, PlayerAccess> playerAccess,
     List<String> hooks,
-    @Added List<Integer> reverseMigrations) {
+    @Added List<Integer> reverseMigrations,
+    @Added List<String> views) {
   public static final String EVENTS = "events";
   public static final String ON_CONNECT = "onConnect";
   public static final String ON_DISCONNECT = "onDisconnect";
   public static final String CAN_SUBSCRIBE = "canSubscribe";
 
-  /** Creates the manifest of a type without reverse migrations. */
+  /** Creates the manifest of a type without reverse migrations and views. */
   public TypeManifest(
       String name,
       List<String> methods,
@@ -47,6 +49,7 @@ public record TypeManifest(
         autoCreate,
         playerAccess,
         hooks,
+        List.of(),
         List.of());
   }
 

@@ -57,4 +57,18 @@ public sealed interface Delivery {
    */
   @Tag(5)
   record BacklogNotice(String objectId, long epoch, boolean hasBacklog) implements Delivery {}
+
+  /**
+   * A client watches a view until {@link Unwatch}, the end of the lease or the end of the link.
+   *
+   * @param watchId unique in the leader's term
+   * @param gatewayNumber equal for the watches that one gateway thread serves
+   * @param request an encoded {@code WatchRequest}
+   */
+  @Tag(155)
+  record Watch(String objectId, long epoch, long watchId, int gatewayNumber, byte[] request)
+      implements Delivery {}
+
+  @Tag(156)
+  record Unwatch(String objectId, long epoch, long watchId) implements Delivery {}
 }

@@ -93,4 +93,21 @@ public sealed interface GatewayMessage extends Message {
 
   @Tag(34)
   record Unsubscribe(String objectId) implements GatewayMessage {}
+
+  /**
+   * Gateway to leader: begins a watch, which lasts until {@link Unwatch} or the end of the link.
+   *
+   * @param watchId never reused on the link
+   * @param request an encoded {@code WatchRequest}
+   */
+  @Tag(155)
+  record Watch(long watchId, String objectId, byte[] request) implements GatewayMessage {}
+
+  /** Gateway to leader: ends a watch. It also follows a watch's {@code ViewMessage.End}. */
+  @Tag(156)
+  record Unwatch(long watchId) implements GatewayMessage {}
+
+  /** Leader to gateway: the next encoded {@code ViewMessage} of each of these watches. */
+  @Tag(157)
+  record ViewUpdate(List<Long> watchIds, byte[] message) implements GatewayMessage {}
 }

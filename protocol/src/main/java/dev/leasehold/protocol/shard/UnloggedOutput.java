@@ -1,6 +1,7 @@
 package dev.leasehold.protocol.shard;
 
 import dev.leasehold.protocol.codec.Tag;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What an executor does about the delivery {@link #deliveryId} without writing a record. */
@@ -25,4 +26,18 @@ public sealed interface UnloggedOutput {
   /** An unlogged query cannot continue. The client's query must run again as a logged handler. */
   @Tag(2)
   record LoggedRerun(long deliveryId, long epoch) implements UnloggedOutput {}
+
+  /**
+   * The next encoded {@code ViewMessage} of each {@link Delivery.Watch} in {@code watchIds}. No
+   * client gets it before {@code version} is committed under {@code epoch}.
+   */
+  @Tag(155)
+  record ViewUpdate(String objectId, long epoch, long version, List<Long> watchIds, byte[] message)
+      implements UnloggedOutput {
+    /** Returns 0, which no delivery has. */
+    @Override
+    public long deliveryId() {
+      return 0;
+    }
+  }
 }

@@ -46,8 +46,7 @@ final class ContextObject {
     var context = realm.createObject();
     Realm.defineComputed(
         context, "id", () -> Values.fromString(steps.get().instance.objectId), null);
-    Realm.defineComputed(
-        context, "caller", () -> Values.fromString(steps.get().handler.invocation.caller()), null);
+    Realm.defineComputed(context, "caller", () -> readCaller(steps.get()), null);
     Realm.defineComputed(
         context, "callId", () -> Values.fromString(steps.get().handler.invocation.callId()), null);
     Realm.defineComputed(
@@ -89,6 +88,13 @@ final class ContextObject {
     QueueFunctions.define(realm, context, steps);
     realm.shareObject(context);
     return context;
+  }
+
+  private static Object readCaller(Step step) {
+    if (step.hostAccess.viewRecording != null) {
+      step.hostAccess.viewRecording.markCallerRead();
+    }
+    return Values.fromString(step.handler.invocation.caller());
   }
 
   private static Object observeSample(Step step, Source source, ToLongFunction<ScriptHost> getter) {

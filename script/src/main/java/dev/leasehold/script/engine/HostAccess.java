@@ -8,6 +8,7 @@ import dev.leasehold.script.graal.Values;
 import dev.leasehold.script.replay.ChangeSummary;
 import dev.leasehold.script.replay.Observation;
 import dev.leasehold.script.state.AmountVisitor;
+import dev.leasehold.script.view.ViewRecording;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -56,6 +57,9 @@ final class HostAccess {
   /** The indexes in {@link #effects} of those that are withheld; null if there is none. */
   private @Nullable BitSet discardedEffects;
 
+  /** Not null in the step of a watched view. */
+  @Nullable ViewRecording viewRecording;
+
   HostAccess(ScriptHost host) {
     this.host = host;
     this.observations = List.of();
@@ -83,7 +87,12 @@ final class HostAccess {
         host == null
             ? replayObservation()
             : recordObservation(new Observation.Numeric(getter.applyAsLong(host)));
-    return ((Observation.Numeric) observation).value();
+    long value = ((Observation.Numeric) observation).value();
+    if (viewRecording != null) {
+      ScriptHost source = requireNonNull(host);
+      viewRecording.addHostRead(() -> getter.applyAsLong(source) == value);
+    }
+    return value;
   }
 
   List<String> observeIds(Function<LedgerView, List<String>> getter) {
@@ -104,7 +113,12 @@ final class HostAccess {
     if (observation instanceof Observation.InvalidArgument invalid) {
       throw Values.createTypeError(invalid.message());
     }
-    return ((Observation.Ids) observation).values();
+    List<String> values = ((Observation.Ids) observation).values();
+    if (viewRecording != null) {
+      ScriptHost source = requireNonNull(host);
+      viewRecording.addHostRead(() -> getter.apply(source).equals(values));
+    }
+    return values;
   }
 
   /** Ends the step's observations. Version 0.2.0 logged no checksum. */

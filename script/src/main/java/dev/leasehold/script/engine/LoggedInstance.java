@@ -26,6 +26,8 @@ import dev.leasehold.script.state.StateJsonReader;
 import dev.leasehold.script.state.StateJsonWriter;
 import dev.leasehold.script.state.StateTree;
 import dev.leasehold.script.state.Transaction;
+import dev.leasehold.script.view.ViewEvaluator;
+import dev.leasehold.script.view.ViewRecording;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
@@ -91,6 +93,9 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
 
   /** The suspended handlers of {@link #startUnloggedQuery} by ID; null if there is none. */
   private @Nullable Long2ObjectMap<Handler> unloggedQueries;
+
+  /** Not null while a watched view runs. */
+  private @Nullable ViewRecording viewRecording;
 
   public LoggedInstance(String objectId) {
     this.objectId = objectId;
@@ -579,8 +584,17 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
 
   private Step runStep(Handler handler, StepInput input, ScriptHost host) {
     Step step = new Step(this, getTree(), handler, input, new HostAccess(host));
+    if (viewRecording != null) {
+      viewRecording.markRun();
+      step.hostAccess.viewRecording = viewRecording;
+    }
     step.run();
     return step;
+  }
+
+  @Override
+  public ViewEvaluator openViewEvaluator() {
+    return new ViewEvaluator(getTree(), recording -> viewRecording = recording);
   }
 
   private void commitStep(Step step, ScriptHost host) {

@@ -64,6 +64,8 @@ final class ObjectType {
     tick = members.get("tick");
     methods = readEntryPoints(realm, properties.apply("methods"));
     queries = readEntryPoints(realm, properties.apply("queries"));
+    Map<String, EntryPoint> views = readEntryPoints(realm, properties.apply("views"));
+    queries.putAll(views);
     migrations = readEntryPoints(realm, properties.apply("migrations"));
     reverseMigrations = readEntryPoints(realm, properties.apply("reverseMigrations"));
     Map<String, PlayerAccess> playerAccess = new LinkedHashMap<>();
@@ -84,7 +86,8 @@ final class ObjectType {
             (Boolean) properties.apply("autoCreate"),
             playerAccess,
             HOOKS.stream().filter(members::containsKey).toList(),
-            reverseMigrations.keySet().stream().map(Integer::valueOf).toList());
+            reverseMigrations.keySet().stream().map(Integer::valueOf).toList(),
+            List.copyOf(views.keySet()));
     // These hooks run like methods and queries. The manifest omits them there, so nobody can call
     // them.
     methods.computeIfAbsent(TypeManifest.ON_CONNECT, members::get);

@@ -854,6 +854,10 @@ final class Step implements StepTrace.Observer {
     Object outcome = Promises.takeOutcome(returned);
     if (Promises.isRejected(returned)) {
       fail(outcome, outcome);
+    } else if (hostAccess.viewRecording != null) {
+      result =
+          release.json.stringifyTemplate(
+              outcome, continuation.views, MAX_RESULT_BYTES, hostAccess.viewRecording.resultNodes);
     } else {
       result =
           stringify(
@@ -1138,6 +1142,11 @@ final class Step implements StepTrace.Observer {
     HandlerKind kind = handler.invocation.kind();
     if (!isCall || kind != HandlerKind.QUERY) {
       requireWritable(action);
+    }
+    if (kind == HandlerKind.QUERY
+        && getType().manifest.views().contains(handler.invocation.name())) {
+      throw Values.createTypeError(
+          action + " is not allowed in a view, which reads only its own object");
     }
     if (kind == HandlerKind.INIT || kind == HandlerKind.HOOK) {
       throw Values.createTypeError(

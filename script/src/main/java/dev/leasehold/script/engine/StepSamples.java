@@ -54,6 +54,9 @@ final class StepSamples {
 
   /** Like {@link HostAccess#observeNumber}, but prefers the value of an earlier run. */
   long observeSample(Source source, ToLongFunction<ScriptHost> getter) {
+    if (step.hostAccess.viewRecording != null) {
+      step.hostAccess.viewRecording.markSampleRead();
+    }
     return step.hostAccess.observeNumber(
         host -> {
           int index = nextIndexes[source.ordinal()];

@@ -17,8 +17,10 @@ import com.oracle.truffle.js.runtime.objects.Undefined;
 import dev.leasehold.script.state.Constant;
 import dev.leasehold.script.state.InvalidValueException;
 import dev.leasehold.script.state.JsonReader;
+import dev.leasehold.script.state.Node;
 import dev.leasehold.script.state.ObjectNode;
 import dev.leasehold.script.state.StateJsonWriter;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Converts arguments, results and event data between script values and UTF-8 JSON. */
@@ -54,11 +56,25 @@ public final class ScriptJson {
    * the path in the error message.
    */
   public byte[] stringify(String name, Object value, ViewTable views, int maxBytes) {
+    return stringify(name, value, views, maxBytes, null);
+  }
+
+  /**
+   * Like {@link #stringify}, but writes each container of the state as a {@link
+   * JsonReader#PLACEHOLDER}, without reading it, and adds it to {@code nodes}.
+   */
+  public byte[] stringifyTemplate(Object value, ViewTable views, int maxBytes, List<Node> nodes) {
+    return stringify("result", value, views, maxBytes, nodes);
+  }
+
+  private byte[] stringify(
+      String name, Object value, ViewTable views, int maxBytes, @Nullable List<Node> nodes) {
     if (Values.isAbsent(value) && maxBytes >= NULL_JSON.length) {
       return NULL_JSON;
     }
     boolean isNested = isWriting;
     ValueWriter writer = new ValueWriter(views, isNested ? new byte[0] : sharedBuffer, maxBytes);
+    writer.referencedNodes = nodes;
     try {
       isWriting = true;
       writer.writeValue(value);
@@ -115,6 +131,9 @@ public final class ScriptJson {
   private final class ValueWriter extends StateJsonWriter {
     private final ViewTable views;
 
+    /** See {@link #stringifyTemplate}. */
+    @Nullable List<Node> referencedNodes;
+
     ValueWriter(ViewTable views, byte[] initialBuffer, int maxBytes) {
       super(initialBuffer, maxBytes);
       this.views = views;
@@ -128,6 +147,9 @@ public final class ScriptJson {
         writeScriptObject(object);
       } else if (value instanceof Symbol || value instanceof BigInt) {
         throw createTypeError(value);
+      } else if (referencedNodes != null && value instanceof Node node && node.isSaved()) {
+        referencedNodes.add(node);
+        writeByte(JsonReader.PLACEHOLDER);
       } else {
         super.writeValue(Values.isAbsent(value) ? Constant.NULL : value);
       }
@@ -158,7 +180,7 @@ public final class ScriptJson {
       if (fields != null) {
         writeFields(object, fields);
       } else if (view != null) {
-        super.writeValue(view.node);
+        writeValue(view.node);
       } else if (object instanceof JSArrayObject) {
         writeElements(object, JSArray.arrayGetLength(object));
       } else if (object instanceof JSTypedArrayObject array) {

@@ -22,6 +22,11 @@ abstract class Change {
 
   abstract void undo();
 
+  /** Returns false if only values were replaced. Must precede {@link #finish}. */
+  boolean hasKeyChanges() {
+    return true;
+  }
+
   /** Visits the written keys, or null if the node has no keys. */
   void forEachKey(Consumer<@Nullable String> visitor) {
     visitor.accept(null);

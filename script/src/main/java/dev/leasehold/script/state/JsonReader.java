@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * InvalidValueException}.
  */
 public abstract class JsonReader {
+  /** Is not JSON. See {@link #readPlaceholder}. */
+  public static final char PLACEHOLDER = '@';
+
   /** A sorted map takes three JSON levels. */
   private static final int MAX_DEPTH = 3 * StateTree.MAX_DEPTH + 3;
 
@@ -43,6 +46,11 @@ public abstract class JsonReader {
   /** Converts a string, or JSON's {@code null}. */
   protected abstract Object createString(@Nullable String text);
 
+  /** Lets a subclass accept {@link #PLACEHOLDER}, the next token, in place of a value. */
+  protected Object readPlaceholder() {
+    throw createError("a value");
+  }
+
   public final Object readDocument() {
     Object value = readValue();
     if (peekToken() != -1) {
@@ -65,6 +73,7 @@ public abstract class JsonReader {
       case 't' -> readLiteral("true", true);
       case 'f' -> readLiteral("false", false);
       case 'n' -> readLiteral("null", createString(null));
+      case PLACEHOLDER -> readPlaceholder();
       default -> readNumber();
     };
   }

@@ -2,6 +2,7 @@ package dev.leasehold.script.state;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,15 @@ final class Linker {
   void saveLinks(Node node) {
     undoLog =
         new SavedLinks(node, node.id, node.parent, node.stale, node.byteSize, node.height, undoLog);
+  }
+
+  /** Visits the stale ones of the nodes whose links the transaction has changed. */
+  void forEachStaleNode(Consumer<Node> action) {
+    for (SavedLinks links = undoLog; links != null; links = links.previous) {
+      if (links.node.stale) {
+        action.accept(links.node);
+      }
+    }
   }
 
   void undo() {

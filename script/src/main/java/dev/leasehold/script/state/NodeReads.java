@@ -151,6 +151,20 @@ final class NodeReads {
     recordedPositions = values.keySet();
   }
 
+  /** Returns no key for an array or byte array. Requires that the step has changed nothing. */
+  Set<String> listReadKeys() {
+    if (keys == null && !(node instanceof SortedMapNode)) {
+      return Set.of();
+    }
+    String[] readKeys = new String[values.size()];
+    int count = 0;
+    for (Object position : values.keySet()) {
+      readKeys[count++] = keys == null ? (String) position : keys.getKey((Integer) position);
+    }
+    // A key that was deleted and added again can have two slots.
+    return Set.copyOf(Arrays.asList(readKeys));
+  }
+
   void endStep() {
     isAccessed = false;
     hasAllEntries = false;

@@ -303,6 +303,11 @@ public final class ObjectNode extends Node {
     }
 
     @Override
+    boolean hasKeyChanges() {
+      return keys.getSlotCount() != originalSlotCount || keys.deletedCount != originalDeletedCount;
+    }
+
+    @Override
     void forEachKey(Consumer<@Nullable String> visitor) {
       for (SavedSlot saved = savedSlots; saved != null; saved = saved.next) {
         visitor.accept(keys.getKey(saved.slot));

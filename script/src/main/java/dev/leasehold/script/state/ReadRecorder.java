@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +54,18 @@ public final class ReadRecorder {
     }
     accesses.clear();
     return encoder.output.toByteArray();
+  }
+
+  /** Ends a read-only step, instead of {@link #endStep} and {@link #releaseNodes}. */
+  public StateReads endReadOnlyStep() {
+    Map<Node, Set<String>> keysByNode = HashMap.newHashMap(accesses.size());
+    for (NodeReads reads : accesses) {
+      keysByNode.put(reads.node, reads.listReadKeys());
+    }
+    isRecording = false;
+    accesses.clear();
+    releaseNodes();
+    return new StateReads(keysByNode);
   }
 
   public void releaseNodes() {

@@ -179,6 +179,11 @@ public final class SortedMapNode extends Node {
     }
 
     @Override
+    boolean hasKeyChanges() {
+      return originals.containsValue(null) || !entries.keySet().containsAll(originals.keySet());
+    }
+
+    @Override
     void forEachKey(Consumer<@Nullable String> visitor) {
       originals.keySet().forEach(visitor);
     }

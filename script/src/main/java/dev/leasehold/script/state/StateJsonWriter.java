@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes state values as JSON. A subclass adds script values. */
 public class StateJsonWriter extends JsonWriter {
-  static final String SORTED_MAP_KEY = "$sortedMap";
-  static final String BYTES_KEY = "$bytes";
+  public static final String SORTED_MAP_KEY = "$sortedMap";
+  public static final String BYTES_KEY = "$bytes";
 
   /** Wraps an object that has one of these three keys, so that it is read back as an object. */
   static final String OBJECT_KEY = "$object";

@@ -46,6 +46,7 @@ public final class StateTree {
   byte @Nullable [] replayedDelta;
 
   @Nullable SnapshotWriter snapshot;
+  @Nullable ChangeJournal journal;
   private @Nullable AmbiguousKeys ambiguousKeys;
 
   /** Not null from the first {@link #applyReads} until {@link #loadSnapshot}. */
@@ -214,6 +215,11 @@ public final class StateTree {
       }
     }
     return sum;
+  }
+
+  /** Reports later commits to {@code newJournal}, or to none if it is null. */
+  public void setJournal(@Nullable ChangeJournal newJournal) {
+    journal = newJournal;
   }
 
   public void setState(Transaction transaction, Object state) {

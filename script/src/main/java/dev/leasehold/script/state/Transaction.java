@@ -179,6 +179,9 @@ public final class Transaction {
   }
 
   public void commit() {
+    if (tree.journal != null) {
+      tree.journal.recordCommit(changes, linker);
+    }
     for (int index = 0; index < changes.size(); index++) {
       Change change = changes.get(index);
       change.finish();

@@ -4,7 +4,8 @@ const { natives } = globalThis;
 const CLIENT_HOOKS = ["onConnect", "onDisconnect", "canSubscribe"];
 const FUNCTION_KEYS = ["init", "tick", "canGive", "canReceive", "onGiven", "onReceived", ...CLIENT_HOOKS];
 const MIGRATION_KEYS = ["migrations", "reverseMigrations"];
-const TABLE_KEYS = ["methods", "queries", ...MIGRATION_KEYS];
+const ASYNC_TABLE_KEYS = ["methods", "queries"];
+const TABLE_KEYS = [...ASYNC_TABLE_KEYS, "views", ...MIGRATION_KEYS];
 const OTHER_KEYS = ["stateVersion", "tickIntervalMs", "autoCreate", "playerAccess"];
 const MIN_TICK_INTERVAL_MS = 10;
 const MAX_INT = 2 ** 31 - 1;
@@ -36,13 +37,13 @@ export function defineObject(definition) {
       checkFunction(key, value, key === "tick" || CLIENT_HOOKS.includes(key));
     } else if (TABLE_KEYS.includes(key)) {
       checkObject(key, value);
-      for (const name in value) checkFunction(`${key}.${name}`, value[name], !MIGRATION_KEYS.includes(key));
+      for (const name in value) checkFunction(`${key}.${name}`, value[name], ASYNC_TABLE_KEYS.includes(key));
     } else {
       const expected = [...FUNCTION_KEYS, ...TABLE_KEYS, ...OTHER_KEYS].join(", ");
       check(OTHER_KEYS.includes(key), `Unknown key "${key}"; expected one of ${expected}`);
     }
   }
-  const { methods = {}, queries = {}, migrations = {}, playerAccess = {} } = definition;
+  const { methods = {}, queries = {}, views = {}, migrations = {}, playerAccess = {} } = definition;
   const { stateVersion = 1, tickIntervalMs = 2000, autoCreate = true } = definition;
   checkInteger("stateVersion", stateVersion, 1);
   checkInteger("tickIntervalMs", tickIntervalMs, MIN_TICK_INTERVAL_MS);
@@ -50,9 +51,14 @@ export function defineObject(definition) {
   for (const name in methods) {
     check(!Object.hasOwn(queries, name), `${name} is both a method and a query`);
   }
+  const isMethodOrQuery = (name) => Object.hasOwn(methods, name) || Object.hasOwn(queries, name);
+  for (const name in views) {
+    check(!isMethodOrQuery(name), `${name} is both a view and a method or query`);
+    check(name !== "events", "A view cannot have the name events, which playerAccess uses for subscriptions");
+  }
   for (const name of CLIENT_HOOKS) {
     check(
-      !(name in definition && (Object.hasOwn(methods, name) || Object.hasOwn(queries, name))),
+      !(name in definition && (isMethodOrQuery(name) || Object.hasOwn(views, name))),
       `${name} is both a hook and a method or query`,
     );
   }
@@ -70,7 +76,7 @@ export function defineObject(definition) {
   checkObject("playerAccess", playerAccess);
   for (const [name, access] of Object.entries(playerAccess)) {
     check(
-      name === "events" || Object.hasOwn(methods, name) || Object.hasOwn(queries, name),
+      name === "events" || isMethodOrQuery(name) || Object.hasOwn(views, name),
       `playerAccess.${name} names no method or query`,
     );
     check(access === "any" || access === "self", `playerAccess.${name} must be "any" or "self"`);

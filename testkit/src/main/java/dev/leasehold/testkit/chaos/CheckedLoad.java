@@ -43,6 +43,7 @@ public final class CheckedLoad implements AutoCloseable {
   private final Workload workload;
   private final HistoryRecorder recorder;
   private final RecordingClient client;
+  private final RecordingWatchers watchers;
   private final TaskGroup operations;
   private final TaskGroup backgroundTasks = Liveness.createTaskGroup(256);
   private final TaskGroup subscribers = Liveness.createTaskGroup(SUBSCRIBED_COUNTER_COUNT);
@@ -55,6 +56,7 @@ public final class CheckedLoad implements AutoCloseable {
     workload = new Workload(options.seed(), options.workload());
     recorder = new HistoryRecorder(Files.createFile(historyFile), List.of());
     client = new RecordingClient(cluster, recorder);
+    watchers = new RecordingWatchers(recorder);
     operations = Liveness.createTaskGroup(MAX_BACKLOG_SECONDS * options.operationsPerSecond());
   }
 
@@ -118,6 +120,7 @@ public final class CheckedLoad implements AutoCloseable {
     History history = FinalStates.collect(cluster, client, recorder);
     subscribers.throwFirstFailure();
     client.finishSubscriptions(history);
+    watchers.finishWatches(history);
     return new History(recorder.copyEvents());
   }
 
@@ -130,6 +133,7 @@ public final class CheckedLoad implements AutoCloseable {
     backgroundTasks.close();
     subscribers.close();
     operations.close();
+    watchers.close();
     client.close();
     recorder.close();
   }
@@ -178,6 +182,7 @@ public final class CheckedLoad implements AutoCloseable {
     for (String counterId : counterIds.subList(0, SUBSCRIBED_COUNTER_COUNT)) {
       subscribers.trySubmitTask("subscriber", () -> client.recordEvents(counterId));
     }
+    watchers.startWatchers(cluster, counterIds.subList(0, SUBSCRIBED_COUNTER_COUNT));
     backgroundTasks.trySubmitTask(
         "inspector",
         () -> {

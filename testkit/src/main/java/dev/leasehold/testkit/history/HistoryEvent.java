@@ -19,6 +19,9 @@ import com.fasterxml.jackson.databind.node.TextNode;
   @JsonSubTypes.Type(value = HistoryEvent.Notification.class, name = "notification"),
   @JsonSubTypes.Type(value = HistoryEvent.EventGap.class, name = "eventGap"),
   @JsonSubTypes.Type(value = HistoryEvent.EndOfEvents.class, name = "endOfEvents"),
+  @JsonSubTypes.Type(value = HistoryEvent.WatchStart.class, name = "watchStart"),
+  @JsonSubTypes.Type(value = HistoryEvent.ViewValue.class, name = "viewValue"),
+  @JsonSubTypes.Type(value = HistoryEvent.WatchEnd.class, name = "watchEnd"),
   @JsonSubTypes.Type(value = HistoryEvent.Fault.class, name = "fault"),
   @JsonSubTypes.Type(value = HistoryEvent.Deployment.class, name = "deployment"),
   @JsonSubTypes.Type(value = HistoryEvent.FinalState.class, name = "finalState")
@@ -107,6 +110,21 @@ public sealed interface HistoryEvent {
 
   /** The world has settled, and the subscriber of {@code object} has had time to catch up. */
   record EndOfEvents(String object) implements HistoryEvent {}
+
+  /**
+   * Precedes each request with which {@code watcher} begins or resumes its watch of {@code tail}.
+   */
+  record WatchStart(String watcher, String object, long timeMicros) implements HistoryEvent {}
+
+  /** The copy that {@code watcher} had after a snapshot or patch. */
+  record ViewValue(String watcher, long timeMicros, long version, boolean isPatch, JsonNode value)
+      implements HistoryEvent {}
+
+  /**
+   * The watch has ended with an error that is not retryable; or, if {@code error} is empty, the
+   * world has settled and {@code watcher} has had time to catch up.
+   */
+  record WatchEnd(String watcher, String error) implements HistoryEvent {}
 
   /** A fault or operator action that was in force during the whole interval. */
   record Fault(String kind, String target, long startMicros, long endMicros)

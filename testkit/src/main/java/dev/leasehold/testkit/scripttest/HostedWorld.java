@@ -61,6 +61,7 @@ final class HostedWorld implements AutoCloseable {
   private final WorldClock worldClock;
   private final RandomGenerator callIdRandom;
   private final UncaughtErrors uncaughtErrors;
+  private final TestWatches watches;
 
   HostedWorld(ReleaseLibrary library, TestRequest.Create options) throws IOException {
     this.library = library;
@@ -79,6 +80,7 @@ final class HostedWorld implements AutoCloseable {
     clock = new VirtualClock(cluster);
     worldClock = new WorldClock(cluster, gateway, clock);
     uncaughtErrors = new UncaughtErrors(cluster);
+    watches = new TestWatches(gateway.getForwarder(), clock);
     callIdRandom = new SplittableRandom(options.seed());
     updateGateway();
   }
@@ -92,6 +94,10 @@ final class HostedWorld implements AutoCloseable {
     return uncaughtErrors.collectErrors();
   }
 
+  List<TestWatches.Message> takeWatchMessages() {
+    return watches.takeMessages();
+  }
+
   List<ScriptLogEntry> takeLogEntries() {
     List<ScriptLogEntry> entries = List.copyOf(cluster.getScriptLog());
     cluster.getScriptLog().clear();
@@ -103,7 +109,9 @@ final class HostedWorld implements AutoCloseable {
    */
   CompletableFuture<?> startRequest(TestRequest request) throws IOException {
     CompletableFuture<?> result = dispatchRequest(request);
-    return request instanceof TestRequest.AdvanceTime ? result : worldClock.trackRequest(result);
+    return request instanceof TestRequest.AdvanceTime
+        ? result
+        : worldClock.trackRequest(watches.awaitUpdates(result));
   }
 
   private CompletableFuture<?> dispatchRequest(TestRequest request) throws IOException {
@@ -116,6 +124,14 @@ final class HostedWorld implements AutoCloseable {
           inspectObject(inspect.objectId()).thenApply(HostedWorld::toRawValue);
       case TestRequest.ImportObjects objects -> importObjects(objects.lines());
       case TestRequest.ListEvents events -> listEvents(events.objectId(), events.after());
+      case TestRequest.StartWatch watch -> {
+        requireObjectId(watch.objectId());
+        yield watches.startWatch(watch);
+      }
+      case TestRequest.CloseWatch watch -> {
+        watches.closeWatch(watch.watchId());
+        yield CompletableFuture.completedFuture(true);
+      }
       case TestRequest.AdvanceTime time ->
           worldClock.advanceTime(time.durationMs(), time.skipTicks()).thenRun(this::updateGateway);
       case TestRequest.WaitUntilIdle idle -> worldClock.waitUntilIdle(idle.timeoutMs());

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(TestRequest.Inspect.class),
   @JsonSubTypes.Type(TestRequest.ImportObjects.class),
   @JsonSubTypes.Type(TestRequest.ListEvents.class),
+  @JsonSubTypes.Type(TestRequest.StartWatch.class),
+  @JsonSubTypes.Type(TestRequest.CloseWatch.class),
   @JsonSubTypes.Type(TestRequest.AdvanceTime.class),
   @JsonSubTypes.Type(TestRequest.WaitUntilIdle.class),
   @JsonSubTypes.Type(TestRequest.Deploy.class)
@@ -41,6 +43,17 @@ sealed interface TestRequest {
   record ImportObjects(List<String> lines) implements TestRequest {}
 
   record ListEvents(String objectId, long after) implements TestRequest {}
+
+  record StartWatch(
+      long watchId,
+      String objectId,
+      String view,
+      String argumentsJson,
+      String caller,
+      boolean isPlayer)
+      implements TestRequest {}
+
+  record CloseWatch(long watchId) implements TestRequest {}
 
   record AdvanceTime(long durationMs, boolean skipTicks) implements TestRequest {}
 

@@ -37,7 +37,8 @@ final class WorldSession {
       long timeMillis,
       List<Response> responses,
       List<ScriptLogEntry> logs,
-      List<UncaughtErrors.UncaughtError> errors) {}
+      List<UncaughtErrors.UncaughtError> errors,
+      List<TestWatches.Message> watchMessages) {}
 
   private final ReleaseLibrary library;
   private final List<Response> responses = new ArrayList<>();
@@ -64,7 +65,7 @@ final class WorldSession {
     }
     HostedWorld current = world;
     if (current == null) {
-      return new StepOutput(0, responses, List.of(), List.of());
+      return new StepOutput(0, responses, List.of(), List.of(), List.of());
     }
     current.getClock().runUntil(() -> !responses.isEmpty());
     List<UncaughtErrors.UncaughtError> errors = current.collectUncaughtErrors();
@@ -73,7 +74,11 @@ final class WorldSession {
       world = null;
     }
     return new StepOutput(
-        current.getClock().getTimeMillis(), responses, current.takeLogEntries(), errors);
+        current.getClock().getTimeMillis(),
+        responses,
+        current.takeLogEntries(),
+        errors,
+        current.takeWatchMessages());
   }
 
   private CompletableFuture<?> startRequest(TestRequest request) {
@@ -87,7 +92,7 @@ final class WorldSession {
     }
   }
 
-  private static Problem toProblem(Throwable error) {
+  static Problem toProblem(Throwable error) {
     Throwable cause =
         error instanceof CompletionException ? requireNonNull(error.getCause()) : error;
     ObjectReply.Failure failure =

@@ -7,6 +7,7 @@ import dev.leasehold.testkit.history.History;
 import dev.leasehold.testkit.history.HistoryEvent;
 import dev.leasehold.testkit.history.Operation;
 import dev.leasehold.testkit.history.TestWorld;
+import dev.leasehold.testkit.history.Watcher;
 import dev.leasehold.testkit.history.Workload;
 import dev.leasehold.testkit.history.WorkloadOptions;
 import dev.leasehold.worker.executor.ExecutorLimits;
@@ -37,6 +38,7 @@ public final class Simulation {
   private final SimulatedClient client;
   private final FaultInjector faults;
   private final Workload workload;
+  private final List<SimulatedWatcher> watchers;
 
   /**
    * The outcome of one seed.
@@ -88,6 +90,10 @@ public final class Simulation {
     cluster.shards.forEach(shard -> shard.setMaxFollowerLag(followerLagNanos));
     client = new SimulatedClient(cluster, history);
     faults = new FaultInjector(cluster, history, this::startChains);
+    watchers =
+        Watcher.listWatchers(workload.listCounterIds().subList(0, 2)).stream()
+            .map(watcher -> new SimulatedWatcher(cluster, history, watcher, random.split()))
+            .toList();
     history.add(HistoryEvent.Header.of(seed, 10, true, !faults.changesClocks()));
   }
 
@@ -125,6 +131,7 @@ public final class Simulation {
   private Duration runSafetyPhase() {
     client.runOperations(workload.createSetupOperations());
     workload.listCounterIds().subList(0, 2).forEach(client::recordEvents);
+    watchers.forEach(SimulatedWatcher::maintainWatch);
     faults.start();
     long startNanos = cluster.scheduler.getNanoTime();
     long endNanos = startNanos + cluster.random.nextInt(6, 16) * Scheduler.SECOND;
@@ -161,6 +168,7 @@ public final class Simulation {
   }
 
   private void runLivenessPhase(Duration faultDuration) {
+    watchers.forEach(SimulatedWatcher::beginSettling);
     long startNanos = cluster.scheduler.getNanoTime();
     client.runOperations(
         Stream.generate(this::createOperation).limit(LIVENESS_OPERATION_COUNT).toList());
@@ -171,6 +179,7 @@ public final class Simulation {
     client.runOperations(Workload.createTeardownOperations(history));
     cluster.runFor(Duration.ofMillis(2 * Workload.MAX_TIMER_DELAY_MILLIS));
     cluster.waitUntilIdle();
+    watchers.forEach(SimulatedWatcher::finishWatch);
     List<ShardResponse.ObjectSummary> quarantined =
         cluster.listObjects(ShardRequest.ObjectFilter.QUARANTINED);
     if (!quarantined.isEmpty()) {

@@ -88,6 +88,37 @@ class MutationTest {
             """));
   }
 
+  static Stream<Arguments> listViewDefects() {
+    return Stream.of(
+        Arguments.of(
+            "an update before its commit",
+            SHARD + "leader/ViewRelay.java",
+            "object.heldUpdates.getFirst().version().getStatus()",
+            "ReadSet.Status.COMMITTED"),
+        Arguments.of(
+            "an evaluation that is shared although it read the caller",
+            WORKER + "executor/ObjectWatches.java",
+            "evaluation.isShareable()",
+            "true"),
+        Arguments.of(
+            "a patch that skips a slow client",
+            GATEWAY + "forwarding/Watch.java",
+            "requireNonNull(shard).stopUpdates(this);",
+            ""),
+        Arguments.of(
+            "watches that a new owner does not get",
+            SHARD + "leader/ViewRelay.java",
+            "watches.values().forEach(this::deliverWatch);",
+            "if (deliveryCount == 1) watches.values().forEach(this::deliverWatch);"));
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("listViewDefects")
+  void detectsWrongValuesOfViews(String description, String sourcePath, String rule, String defect)
+      throws Exception {
+    assertDetected(Check.VIEWS, sourcePath, Map.of(rule, defect));
+  }
+
   @Test
   void detectsReplyBeforeCommit() throws Exception {
     String method = "public Runnable prepareMessage(Message message) {";

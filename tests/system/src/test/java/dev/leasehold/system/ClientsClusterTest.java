@@ -21,8 +21,6 @@ import dev.leasehold.protocol.CallIds;
 import dev.leasehold.protocol.auth.Role;
 import dev.leasehold.protocol.auth.TokenKey;
 import java.io.IOException;
-import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -41,7 +39,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AutoClose;
@@ -58,19 +55,16 @@ import org.junit.jupiter.api.io.TempDir;
  */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class ClientsClusterTest {
-  private static final Path SCRIPT_DIRECTORY =
-      Path.of(System.getProperty("leasehold.home"), "tests/system/src/test/js");
-
   @TempDir static Path directory;
   @AutoClose static LocalCluster cluster;
+  static ClientPrograms programs;
 
   @BeforeAll
   static void startCluster() throws Exception {
     cluster =
         LocalCluster.start(
-            directory.resolve("cluster"),
-            new ClusterSize(3, 1, 2),
-            SCRIPT_DIRECTORY.resolve("world"));
+            directory.resolve("cluster"), new ClusterSize(3, 1, 2), ClientPrograms.WORLD_DIRECTORY);
+    programs = new ClientPrograms(cluster, directory);
   }
 
   @Test
@@ -179,37 +173,24 @@ class ClientsClusterTest {
 
   @Test
   void servesConsoleToChromium() throws Exception {
-    runNodeTest("console.test.js");
+    programs.runNodeTest("console.test.js");
   }
 
   @Test
   void servesGeneratedOpenApiClient() throws Exception {
-    runNodeTest("openapi.test.js");
-  }
-
-  private static String compileCsharpTest() throws Exception {
-    Path home = Path.of(System.getProperty("leasehold.home"));
-    String program = directory.resolve("ClientTest.exe").toString();
-    runProgram(
-        "mcs",
-        "-warnaserror",
-        "-out:" + program,
-        "-reference:/usr/lib/cli/Newtonsoft.Json-5.0/Newtonsoft.Json.dll",
-        "-recurse:" + home.resolve("clients/csharp/Runtime/*.cs"),
-        "-recurse:" + home.resolve("tests/system/src/test/csharp/*.cs"));
-    return program;
+    programs.runNodeTest("openapi.test.js");
   }
 
   @Test
   @Order(Order.DEFAULT + 1)
   void csharpClientHidesWorkerPauseAndKill() throws Exception {
-    String program = compileCsharpTest();
+    String program = programs.compileCsharp("ClientTest");
     String playerToken =
         runCommand("token", "create", "--role", "player", "--subject", "visitor/ann")
             .requireSuccess()
             .strip();
     try {
-      runProgram("mono", program, playerToken);
+      programs.runProgram("mono", program, playerToken);
     } finally {
       cluster.startMissingNodes();
       cluster.waitUntilReady();
@@ -219,7 +200,7 @@ class ClientsClusterTest {
   @Test
   @Order(Order.DEFAULT + 2)
   void typeScriptClientHidesWorkerKill() throws Exception {
-    runNodeTest("client.test.js");
+    programs.runNodeTest("client.test.js");
   }
 
   @Test
@@ -339,28 +320,5 @@ class ClientsClusterTest {
     assertThatThrownBy(action)
         .isInstanceOfSatisfying(
             LeaseholdException.class, error -> assertThat(error.getCode()).isEqualTo(expected));
-  }
-
-  private static void runNodeTest(String fileName) throws Exception {
-    runProgram("node", SCRIPT_DIRECTORY.resolve(fileName).toString());
-  }
-
-  private static void runProgram(String... command) throws Exception {
-    Path outputFile = Files.createTempFile(directory, command[0], ".log");
-    ProcessBuilder builder =
-        new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(outputFile.toFile());
-    Map<String, String> environment = builder.environment();
-    environment.put(
-        "LEASEHOLD_URL",
-        cluster.getWorkerUrls().stream().map(URI::toString).collect(Collectors.joining(",")));
-    environment.put("LEASEHOLD_TOKEN_FILE", cluster.getAdminTokenFile().toString());
-    environment.put(
-        "FIRST_WORKER_PID", Long.toString(cluster.findProcess("worker-1").orElseThrow().pid()));
-    Process process = builder.start();
-    if (!process.waitFor(2, TimeUnit.MINUTES)) {
-      process.descendants().forEach(ProcessHandle::destroyForcibly);
-      process.destroyForcibly();
-    }
-    assertThat(process.waitFor()).as(Files.readString(outputFile)).isZero();
   }
 }

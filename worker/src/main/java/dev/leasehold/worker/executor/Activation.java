@@ -78,6 +78,9 @@ final class Activation extends SchedulerEntry {
   /** Belongs to {@link OutgoingMoves}. */
   long nextMoveRequestNanos;
 
+  /** Null while no client watches a view. Belongs to {@link ObjectWatches}. */
+  @Nullable ObjectWatches watches;
+
   private @Nullable ObjectLog log;
   private boolean isLogUnusable;
   private boolean isDeactivationRequested;

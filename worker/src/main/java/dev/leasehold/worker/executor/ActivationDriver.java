@@ -52,6 +52,7 @@ final class ActivationDriver implements Scheduler.Tasks {
   private final HandlerRunner handlers;
   private final TurnRunner turns;
   private final LocalDelivery localDelivery;
+  private final ViewPublisher views;
 
   /**
    * The excess log at which handlers are saved in a snapshot. A load takes several times as much
@@ -93,6 +94,7 @@ final class ActivationDriver implements Scheduler.Tasks {
     turns =
         new TurnRunner(context, clock, turn, releases, admission, chainBudget, logLimit, handlers);
     localDelivery = new LocalDelivery(clock, turn.group, turns, releases, logLimit);
+    views = new ViewPublisher(context, clock, turn, scheduler, handlers);
   }
 
   void forgetInactiveChains() {
@@ -415,6 +417,9 @@ final class ActivationDriver implements Scheduler.Tasks {
   }
 
   private void endVisit(Activation activation, boolean isForInputs) {
+    if (activation.watches != null) {
+      views.publishUpdates(activation, activation.watches);
+    }
     context.memory().declinedLoads.clearDeclines(activation.objectId);
     ObjectLog log = activation.getLog();
     memory.setSize(activation, log.estimateHeapBytes());
@@ -454,6 +459,7 @@ final class ActivationDriver implements Scheduler.Tasks {
   /** Returns the time until the activation may be released as idle, or {@link TimerWheel#NEVER}. */
   private long getIdleDelayMillis(Activation activation) {
     if (activation.isTicking()
+        || activation.watches != null
         || activation.getLog().hasOpenWork()
         || activation.mailbox.hasRunnableInput()
         || activation.mailbox.hasHeldInput()

@@ -117,6 +117,7 @@ final class ActivationTable {
     refusingActivations.clear();
     forEach(activation -> activation.mailbox.clear(admission::countRemoved));
     forEach(UnloggedQueries::abandonQueries);
+    forEach(ObjectWatches::removeAllWatches);
   }
 
   /** Returns the number of loaded activations that tick. */
@@ -158,6 +159,7 @@ final class ActivationTable {
     if (activation.isLoaded()) {
       activation.getScript().detachFromRelease();
     }
+    ObjectWatches.removeAllWatches(activation);
     activation.discard();
     activations.remove(activation.objectId);
     activation.mailbox.clear(admission::countRemoved);
@@ -242,6 +244,16 @@ final class ActivationTable {
     }
   }
 
+  /** Lets the watched objects adopt a new release without waiting for an input. */
+  void wakeWatchedActivations() {
+    forEach(
+        activation -> {
+          if (activation.watches != null) {
+            scheduler.scheduleInputs(activation);
+          }
+        });
+  }
+
   private void acceptDelivery(Delivery delivery) {
     Activation activation = activations.get(delivery.objectId());
     if (activation == null
@@ -275,6 +287,14 @@ final class ActivationTable {
                 content.readString(),
                 readMessage(content),
                 clock.getNanoTime()));
+      }
+      case Delivery.Watch watch -> {
+        ObjectWatches.addWatch(activation, watch, clock.getNanoTime());
+        scheduler.scheduleInputs(activation);
+      }
+      case Delivery.Unwatch unwatch -> {
+        ObjectWatches.removeWatch(activation, unwatch.watchId());
+        activation.markUsed(clock.getNanoTime());
       }
       case Delivery.BacklogNotice notice -> MessageOrder.applyNotice(activation, notice);
       case Delivery.Withdrawal withdrawal ->

@@ -295,7 +295,7 @@ final class TurnRunner {
    * earlier one while its migration waits, and a later one if the request waited through a
    * deployment.
    */
-  private static @Nullable Failure checkPlayerAccess(
+  static @Nullable Failure checkPlayerAccess(
       Activation activation, String member, @Nullable String subject) {
     TypeBinding type = activation.getType();
     if (type == null || type.permitsPlayer(member, subject, activation.objectId)) {

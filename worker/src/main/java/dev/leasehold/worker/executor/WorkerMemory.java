@@ -28,6 +28,9 @@ public final class WorkerMemory {
   /** The length of the logs that are being read, decoded or replayed. */
   private final AtomicLong loadingBytes = new AtomicLong();
 
+  /** The estimated size of the evaluations of watched views. */
+  private final AtomicLong viewBytes = new AtomicLong();
+
   /**
    * Creates the account of a heap of {@code heapBytes}.
    *
@@ -78,6 +81,19 @@ public final class WorkerMemory {
     }
     loadingBytes.addAndGet(logBytes);
     return true;
+  }
+
+  /** Counts {@code byteCount} until {@link #releaseViewBytes}, within an eighth of the heap. */
+  boolean tryReserveViewBytes(long byteCount) {
+    boolean hasRoom = viewBytes.addAndGet(byteCount) <= heapBytes / 8;
+    if (!hasRoom) {
+      releaseViewBytes(byteCount);
+    }
+    return hasRoom;
+  }
+
+  void releaseViewBytes(long byteCount) {
+    viewBytes.addAndGet(-byteCount);
   }
 
   void releaseLoad(long logBytes) {

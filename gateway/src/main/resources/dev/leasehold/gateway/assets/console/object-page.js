@@ -25,10 +25,12 @@ export function showObject(page, objectId) {
     renderObject(page, object),
   );
   showEvents(page, client, objectId);
+  handleWatchForm(page, client, objectId);
   page.pollJson(
     `/v1/admin/type-methods?type=${encodeURIComponent(objectId.split("/")[0])}`,
     5000,
-    ({ methods, queries }) => {
+    ({ methods, queries, views }) => {
+      renderViewOptions(page, views);
       renderMethodButtons(page.findElement("#methods"), "Methods:", methods);
       renderMethodButtons(page.findElement("#queries"), "Queries:", queries);
     },
@@ -53,9 +55,55 @@ export function showObject(page, objectId) {
         ),
       );
     } catch (error) {
-      const refusal =
-        error instanceof RefusedError ? `\n${formatJson({ reason: error.reason, details: error.details })}` : "";
-      output.append(createElement("span", [`${error}${refusal}`], "failure"));
+      output.append(renderFailure(error));
+    }
+    button.toggleAttribute("disabled", false);
+  });
+}
+
+/** @param {unknown} error */
+function renderFailure(error) {
+  const refusal =
+    error instanceof RefusedError ? `\n${formatJson({ reason: error.reason, details: error.details })}` : "";
+  return createElement("span", [`${error}${refusal}`], "failure");
+}
+
+/**
+ * @param {Page} page
+ * @param {string[]} views
+ */
+function renderViewOptions(page, views) {
+  page.findElement("#views").toggleAttribute("hidden", views.length === 0);
+  updateChildren(
+    page.findElement("#watch [name=view]"),
+    views.toSorted().map((name) => createElement("option", [name])),
+  );
+}
+
+/**
+ * @param {Page} page
+ * @param {LeaseholdClient} client
+ * @param {string} objectId
+ */
+function handleWatchForm(page, client, objectId) {
+  /** @type {{ close(): void } | undefined} */
+  let watch;
+  const output = page.findElement("#view-value");
+  const button = page.findElement("#watch button");
+  /** @param {unknown} error */
+  const onError = (error) => output.replaceChildren(renderFailure(error));
+  addSubmitListener(page.findElement("#watch"), async ({ view, args, caller }) => {
+    watch?.close();
+    button.toggleAttribute("disabled", true);
+    output.replaceChildren();
+    try {
+      watch = await client.watch(objectId, view, parseArguments(args.trim() || "{}"), {
+        caller: caller.trim() || undefined,
+        onChange: (value, _patch, version) => updateChildren(output, [new Text(formatJson({ version, value }))]),
+        onError,
+      });
+    } catch (error) {
+      onError(error);
     }
     button.toggleAttribute("disabled", false);
   });

@@ -1,5 +1,6 @@
 import { refuse } from "leasehold";
 import { appendEntry, logDefinition, observeLog } from "./log.js";
+import { REVISION } from "./revision.js";
 
 /** Calls, reads, sends, timers, ticks and call chains. Every result is a list of observations. */
 export const counterDefinition = {
@@ -67,6 +68,15 @@ export const counterDefinition = {
     getTickProgress: (ctx) => ({
       tickNumber: ctx.tickNumber,
       ageMs: Date.now() - ctx.state.log[0].timeMs,
+    }),
+  },
+
+  views: {
+    tail: (ctx, { showsCaller }) => ({
+      ...observeLog(ctx),
+      revision: REVISION,
+      entries: ctx.state.log.slice(-4),
+      caller: showsCaller ? ctx.caller : undefined,
     }),
   },
 };

@@ -1,0 +1,37 @@
+package dev.leasehold.script.view;
+
+import dev.leasehold.script.state.Node;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/** What the engine reports about a running view, besides its reads of the state. */
+public final class ViewRecording {
+  /** The containers of the state in the result, in the order of their placeholders. */
+  public final List<Node> resultNodes = new ArrayList<>();
+
+  final List<BooleanSupplier> hostChecks = new ArrayList<>(0);
+  boolean hasRun;
+  boolean hasReadCaller;
+  boolean hasReadSample;
+
+  ViewRecording() {}
+
+  public void markRun() {
+    hasRun = true;
+  }
+
+  public void markCallerRead() {
+    hasReadCaller = true;
+  }
+
+  /** Records a read of the time, a random value, the version or the tick. */
+  public void markSampleRead() {
+    hasReadSample = true;
+  }
+
+  /** Records a read of the ledger or the sessions. {@code isUnchanged} repeats it. */
+  public void addHostRead(BooleanSupplier isUnchanged) {
+    hostChecks.add(isUnchanged);
+  }
+}

@@ -1,0 +1,233 @@
+package dev.leasehold.worker.executor;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.leasehold.protocol.object.WatchRequest;
+import dev.leasehold.protocol.shard.Delivery;
+import dev.leasehold.script.view.ViewEvaluation;
+import dev.leasehold.script.view.ViewEvaluator;
+import dev.leasehold.script.view.ViewValue;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The watches of one activation, and the evaluations that they share. It exists only while there is
+ * a watch. {@link ViewPublisher} sends their updates.
+ */
+@SuppressWarnings("ReferenceEquality") // A release has one binding for each type.
+final class ObjectWatches {
+  /** {@code caller} is null if the evaluation holds for every caller. */
+  private record Key(String view, ByteBuffer arguments, @Nullable String caller) {}
+
+  private static final class SharedEvaluation {
+    final Key key;
+    final ViewEvaluation evaluation;
+    final long heapBytes;
+    int watchCount;
+    boolean isDiscarded;
+
+    SharedEvaluation(Key key, ViewEvaluation evaluation) {
+      this.key = key;
+      this.evaluation = evaluation;
+      heapBytes = evaluation.estimateHeapBytes();
+    }
+  }
+
+  /** One client's watch. */
+  static final class Watch {
+    final long id;
+    final int gatewayNumber;
+    final WatchRequest request;
+
+    /** Null until the snapshot is sent. */
+    @Nullable ViewValue sentValue;
+
+    private @Nullable SharedEvaluation shared;
+
+    private Watch(Delivery.Watch delivery) {
+      id = delivery.watchId();
+      gatewayNumber = delivery.gatewayNumber();
+      request = WatchRequest.CODEC.decode(delivery.request());
+    }
+  }
+
+  /** Belongs to {@link ViewPublisher}: the time until which its work has been paid for. */
+  long paidUntilNanos;
+
+  /** Belongs to {@link ViewPublisher}. */
+  boolean isVisitScheduled;
+
+  private final Activation activation;
+  private final Long2ObjectLinkedOpenHashMap<Watch> watches = new Long2ObjectLinkedOpenHashMap<>(2);
+
+  /** The new watches, and those that the current pass over all watches has not reached. */
+  private final ArrayDeque<Watch> pendingWatches = new ArrayDeque<>(2);
+
+  /** How many of {@link #pendingWatches} belong to that pass. */
+  private int passRemainingCount;
+
+  private final Map<Key, SharedEvaluation> evaluations = new HashMap<>(2);
+  private @Nullable ViewEvaluator evaluator;
+  private @Nullable WorkerMemory memory;
+
+  // The object's version and scripts when the latest pass began.
+  private long passVersion;
+  private @Nullable TypeBinding passType;
+
+  // Those for which the evaluations hold.
+  private long evaluatedVersion;
+  private @Nullable TypeBinding evaluatedType;
+
+  private ObjectWatches(Activation activation, long nowNanos) {
+    this.activation = activation;
+    paidUntilNanos = nowNanos - ViewPublisher.BURST_NANOS;
+  }
+
+  static void addWatch(Activation activation, Delivery.Watch delivery, long nowNanos) {
+    removeWatch(activation, delivery.watchId());
+    if (activation.watches == null) {
+      activation.watches = new ObjectWatches(activation, nowNanos);
+    }
+    Watch watch = new Watch(delivery);
+    activation.watches.watches.put(watch.id, watch);
+    activation.watches.pendingWatches.addLast(watch);
+  }
+
+  static void removeWatch(Activation activation, long watchId) {
+    ObjectWatches table = activation.watches;
+    Watch watch = table == null ? null : table.watches.remove(watchId);
+    if (table == null || watch == null) {
+      return;
+    }
+    SharedEvaluation shared = watch.shared;
+    // A failure stays until the end of the pass, for the other watches that would repeat it.
+    if (shared != null && --shared.watchCount == 0 && shared.evaluation.getFailure() == null) {
+      table.discardEvaluation(shared);
+    }
+    if (table.watches.isEmpty()) {
+      removeAllWatches(activation);
+    }
+  }
+
+  static void removeAllWatches(Activation activation) {
+    ObjectWatches table = activation.watches;
+    if (table != null) {
+      activation.watches = null;
+      table.watches.clear();
+      table.discardEvaluations(_ -> true);
+      if (table.evaluator != null) {
+        table.evaluator.close();
+      }
+    }
+  }
+
+  /** Returns whether a watch may be out of date. */
+  boolean hasWork() {
+    return !pendingWatches.isEmpty() || needsPass();
+  }
+
+  private boolean needsPass() {
+    return passVersion != activation.getLog().getVersion()
+        || passType != activation.getType()
+        || activation.getBlockingFailure() != null;
+  }
+
+  /**
+   * Discards the outdated evaluations, and begins a pass if none is unfinished. The current turn
+   * must be one of the activation.
+   */
+  void beginRound(WorkerMemory workerMemory) {
+    memory = workerMemory;
+    long version = activation.getLog().getVersion();
+    if (evaluatedType != activation.getType()) {
+      discardEvaluations(_ -> true);
+    } else if (evaluatedVersion != version) {
+      discardEvaluations(shared -> getEvaluator().isOutdated(shared.evaluation));
+    }
+    evaluatedType = activation.getType();
+    evaluatedVersion = version;
+    if (evaluator != null) {
+      evaluator.forgetChanges();
+    }
+    if (passRemainingCount == 0 && needsPass()) {
+      passRemainingCount = watches.size();
+      passVersion = version;
+      passType = evaluatedType;
+      pendingWatches.clear();
+      pendingWatches.addAll(watches.values());
+    }
+  }
+
+  /** Returns the next watch to bring up to date, or null. */
+  @Nullable Watch pollWatch() {
+    while (!pendingWatches.isEmpty()) {
+      passRemainingCount = Math.max(0, passRemainingCount - 1);
+      Watch watch = pendingWatches.removeFirst();
+      if (watches.get(watch.id) == watch) {
+        return watch;
+      }
+    }
+    discardEvaluations(shared -> shared.watchCount == 0);
+    return null;
+  }
+
+  ViewEvaluator getEvaluator() {
+    if (evaluator == null) {
+      evaluator = activation.getScript().openViewEvaluator();
+    }
+    return evaluator;
+  }
+
+  /** Returns an evaluation that is current and holds for {@code watch}, or null. */
+  @Nullable ViewEvaluation findEvaluation(Watch watch) {
+    SharedEvaluation shared = watch.shared;
+    if (shared == null || shared.isDiscarded) {
+      shared = evaluations.get(createKey(watch, /* isShareable= */ true));
+      shared =
+          shared != null ? shared : evaluations.get(createKey(watch, /* isShareable= */ false));
+      if (shared == null) {
+        return null;
+      }
+      watch.shared = shared;
+      shared.watchCount++;
+    }
+    return shared.evaluation;
+  }
+
+  /** Keeps the {@code evaluation} for {@code watch}. Returns false if the heap has no room. */
+  boolean tryAddEvaluation(Watch watch, ViewEvaluation evaluation) {
+    var shared = new SharedEvaluation(createKey(watch, evaluation.isShareable()), evaluation);
+    if (!requireNonNull(memory).tryReserveViewBytes(shared.heapBytes)) {
+      return false;
+    }
+    evaluations.put(shared.key, shared);
+    watch.shared = shared;
+    shared.watchCount++;
+    return true;
+  }
+
+  private static Key createKey(Watch watch, boolean isShareable) {
+    WatchRequest request = watch.request;
+    return new Key(
+        request.view(),
+        ByteBuffer.wrap(request.arguments()),
+        isShareable ? null : request.subject());
+  }
+
+  private void discardEvaluations(Predicate<SharedEvaluation> filter) {
+    evaluations.values().stream().filter(filter).toList().forEach(this::discardEvaluation);
+  }
+
+  private void discardEvaluation(SharedEvaluation shared) {
+    if (!shared.isDiscarded) {
+      shared.isDiscarded = true;
+      evaluations.remove(shared.key);
+      requireNonNull(memory).releaseViewBytes(shared.heapBytes);
+    }
+  }
+}

@@ -1,0 +1,261 @@
+package dev.leasehold.worker.executor;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.object.ObjectReply.Failure;
+import dev.leasehold.protocol.object.ViewMessage;
+import dev.leasehold.protocol.object.WatchRequest;
+import dev.leasehold.protocol.shard.UnloggedOutput;
+import dev.leasehold.script.view.ViewEvaluation;
+import dev.leasehold.script.view.ViewTooLargeException;
+import dev.leasehold.script.view.ViewValue;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings an activation's watches up to date, between its turns, in rounds.
+ *
+ * <p>A round is charged the time that it took, and the estimated time that the busiest gateway
+ * thread needs to send it. The next one waits until that is a small share of the elapsed time. A
+ * quiet object therefore publishes each change at once, and a busy one merges versions.
+ */
+final class ViewPublisher {
+  /** An object that was quiet may be this far ahead of its share. */
+  static final long BURST_NANOS = 50_000_000;
+
+  /** The inverse of the share of time. */
+  private static final int ELAPSED_TO_COST_RATIO = 16;
+
+  /** A round is not followed by a longer pause than this, or than its own cost. */
+  private static final long MAX_PAUSE_NANOS = 250_000_000;
+
+  /** The least charge for a round that sends anything. */
+  private static final long MIN_INTERVAL_NANOS = 5_000_000;
+
+  /** A round that has taken this long leaves the remaining watches to the next. */
+  private static final long MAX_ROUND_NANOS = 10_000_000;
+
+  private static final int MAX_ROUND_BYTES = 4 << 20;
+
+  // A gateway's time for one message to one client.
+  private static final long GATEWAY_NANOS_PER_MESSAGE = 10_000;
+  private static final long GATEWAY_NANOS_PER_BYTE = 1;
+
+  /** {@code previous} is null for a snapshot. */
+  private record Transition(@Nullable ViewValue previous, ViewValue next) {}
+
+  /** An encoded {@link ViewMessage}, or null if the value is unchanged, and its receivers. */
+  private record Update(byte @Nullable [] message, List<Long> watchIds) {}
+
+  private final ExecutorContext context;
+  private final TurnClock clock;
+  private final Turn turn;
+  private final Scheduler scheduler;
+  private final HandlerRunner handlers;
+
+  ViewPublisher(
+      ExecutorContext context,
+      TurnClock clock,
+      Turn turn,
+      Scheduler scheduler,
+      HandlerRunner handlers) {
+    this.context = context;
+    this.clock = clock;
+    this.turn = turn;
+    this.scheduler = scheduler;
+    this.handlers = handlers;
+  }
+
+  /** Runs a round if one is due, and plans the next. Requires that a turn could run. */
+  void publishUpdates(Activation activation, ObjectWatches watches) {
+    // A lock covers provisional state. The turn that ends it is followed by another call.
+    if (!watches.hasWork() || activation.isLocked()) {
+      return;
+    }
+    if (watches.paidUntilNanos - clock.getNanoTime() <= 0) {
+      long startNanos = clock.getNanoTime();
+      long gatewayNanos = new Round(activation, watches).updateWatches();
+      clock.refresh();
+      long costNanos = clock.getNanoTime() - startNanos + gatewayNanos;
+      long chargeNanos =
+          Math.min(
+              ELAPSED_TO_COST_RATIO * costNanos, costNanos + Math.max(costNanos, MAX_PAUSE_NANOS));
+      watches.paidUntilNanos +=
+          Math.max(0, startNanos - BURST_NANOS - watches.paidUntilNanos)
+              + Math.max(chargeNanos, gatewayNanos > 0 ? MIN_INTERVAL_NANOS : 0);
+    }
+    if (activation.watches != null && watches.hasWork() && !watches.isVisitScheduled) {
+      watches.isVisitScheduled = true;
+      context
+          .getLoop()
+          .schedule(
+              Math.max(0, watches.paidUntilNanos - clock.getNanoTime()),
+              () -> {
+                watches.isVisitScheduled = false;
+                scheduler.scheduleInputs(activation);
+              });
+    }
+  }
+
+  /** Returns why the object, under the release that it runs, does not serve a watch, or null. */
+  private static @Nullable Failure checkWatch(Activation activation, WatchRequest request) {
+    TypeBinding type = activation.getType();
+    if (activation.getBlockingFailure() != null) {
+      return activation.getBlockingFailure();
+    } else if (type == null) {
+      return RequestFailures.createUnknownType(activation);
+    } else if (!type.manifest.views().contains(request.view())) {
+      return RequestFailures.createNotFound(
+          "Type %s has no view %s in release %d"
+              .formatted(type.manifest.name(), request.view(), type.releaseNumber));
+    }
+    Failure failure =
+        request.isFromPlayer()
+            ? TurnRunner.checkPlayerAccess(activation, request.view(), request.subject())
+            : null;
+    if (failure != null) {
+      return failure;
+    } else if (!activation.exists()) {
+      return RequestFailures.createMissingObject(activation);
+    }
+    return activation.isDestructionPending()
+        ? RequestFailures.createPendingDestruction(activation)
+        : null;
+  }
+
+  /** The updates of one object at one version. */
+  private final class Round {
+    private final Activation activation;
+    private final ObjectWatches watches;
+    private final Map<Transition, Update> updatesByTransition = new HashMap<>();
+    private final List<Update> updates = new ArrayList<>();
+    private final Int2LongOpenHashMap nanosByGateway = new Int2LongOpenHashMap(2);
+    private long byteCount;
+
+    Round(Activation activation, ObjectWatches watches) {
+      this.activation = activation;
+      this.watches = watches;
+    }
+
+    /** Returns the estimated time that the busiest gateway thread needs for the updates. */
+    long updateWatches() {
+      long startNanos = clock.getNanoTime();
+      turn.begin(activation);
+      watches.beginRound(context.memory());
+      turn.group.complete();
+      for (ObjectWatches.Watch watch = watches.pollWatch();
+          watch != null;
+          watch = watches.pollWatch()) {
+        Failure failure = checkWatch(activation, watch.request);
+        failure = failure != null ? failure : updateWatch(watch);
+        if (failure != null) {
+          ObjectWatches.removeWatch(activation, watch.id);
+          addReceiver(createUpdate(new ViewMessage.End(failure)), watch);
+        }
+        if (clock.getNanoTime() - startNanos > MAX_ROUND_NANOS
+            || byteCount > MAX_ROUND_BYTES
+            || !activation.registration.canRunTurns()) {
+          break;
+        }
+      }
+      for (Update update : updates) {
+        activation.registration.addOutput(
+            new UnloggedOutput.ViewUpdate(
+                activation.objectId,
+                activation.epoch,
+                activation.getRecordVersion(),
+                update.watchIds(),
+                requireNonNull(update.message())));
+      }
+      return nanosByGateway.values().longStream().max().orElse(0);
+    }
+
+    /** Returns the failure that ends {@code watch}, or null. */
+    private @Nullable Failure updateWatch(ObjectWatches.Watch watch) {
+      ViewEvaluation evaluation = watches.findEvaluation(watch);
+      boolean isKept = evaluation != null;
+      if (evaluation == null) {
+        evaluation = evaluateView(watch.request);
+        isKept = watches.tryAddEvaluation(watch, evaluation);
+      }
+      if (evaluation.getFailure() != null) {
+        return evaluation.getFailure();
+      }
+      ViewValue value;
+      try {
+        value = watches.getEvaluator().getValue(evaluation);
+      } catch (ViewTooLargeException error) {
+        clock.refresh();
+        return new Failure(ErrorCode.TOO_LARGE, requireNonNull(error.getMessage()));
+      }
+      if (!isKept) {
+        return new Failure(
+            ErrorCode.OVERLOADED,
+            "The views on the worker of %s have used their share of its heap"
+                .formatted(activation.objectId));
+      }
+      if (!value.equals(watch.sentValue)) {
+        addReceiver(
+            updatesByTransition.computeIfAbsent(
+                new Transition(watch.sentValue, value), this::describeTransition),
+            watch);
+        watch.sentValue = value;
+      }
+      return null;
+    }
+
+    private ViewEvaluation evaluateView(WatchRequest request) {
+      MethodBinding view =
+          requireNonNull(requireNonNull(activation.getType()).findMethodOrQuery(request.view()));
+      turn.begin(activation);
+      Chain chain =
+          handlers.createChain(null).withPlayer(request.isFromPlayer() ? request.subject() : null);
+      ViewEvaluation evaluation =
+          watches
+              .getEvaluator()
+              .evaluateView(
+                  () ->
+                      handlers.startHandler(
+                          view, request.arguments(), request.subject(), chain, ReplyAddress.NONE));
+      turn.finish();
+      turn.group.complete();
+      return evaluation;
+    }
+
+    private Update describeTransition(Transition transition) {
+      long version = activation.getLog().getVersion();
+      ViewValue previous = transition.previous();
+      byte[] json =
+          previous == null ? transition.next().toJson() : transition.next().createPatch(previous);
+      clock.refresh();
+      if (json == null) {
+        return new Update(null, List.of());
+      }
+      return createUpdate(
+          previous == null
+              ? new ViewMessage.Snapshot(version, json)
+              : new ViewMessage.Patch(version, json));
+    }
+
+    private Update createUpdate(ViewMessage message) {
+      byte[] encoded = ViewMessage.CODEC.encode(message);
+      byteCount += encoded.length;
+      updates.add(new Update(encoded, new ArrayList<>()));
+      return updates.getLast();
+    }
+
+    private void addReceiver(Update update, ObjectWatches.Watch watch) {
+      if (update.message() != null) {
+        update.watchIds().add(watch.id);
+        nanosByGateway.addTo(
+            watch.gatewayNumber,
+            GATEWAY_NANOS_PER_MESSAGE + GATEWAY_NANOS_PER_BYTE * update.message().length);
+      }
+    }
+  }
+}
