@@ -40,8 +40,10 @@ export default defineObject({
     async refuseWithFinally(ctx, { delayMs }) {
       try {
         await ctx.sleep(delayMs);
-        ctx.balances.mint("gold", 5);
-        refuse("requested");
+        await ctx.atomic(() => {
+          ctx.balances.mint("gold", 5);
+          refuse("requested");
+        });
       } catch (error) {
         ctx.state.entries.push("catch");
         throw error;
@@ -49,17 +51,24 @@ export default defineObject({
         ctx.state.entries.push("finally");
       }
     },
-    async refuseAfterDelivery(ctx) {
-      let isDelivered = false;
+    async callAndSleep(ctx) {
       try {
-        await ctx.call("actor/b", "append", { entry: "sword" });
-        isDelivered = true;
-        ctx.state.entries.push("undone");
-        refuse("requested");
+        await ctx.call("actor/b", "refuseWithFinally", { delayMs: 5000 });
+      } catch (error) {
+        ctx.state.entries.push(`${error.reason} ${error.isAfterSuspension}`);
+      }
+      try {
+        await ctx.sleep(600_000);
       } finally {
-        if (!isDelivered) ctx.balances.mint("gold", 5);
+        await ctx.sleep(10);
         ctx.state.entries.push("finally");
       }
+    },
+    async failBesideAtomicBlock(ctx) {
+      await ctx.call("actor/b", "fail").catch((error) => ctx.state.entries.push(`${error.isAfterSuspension}`));
+      ctx.atomic(() => ctx.state.entries.push("atomic"));
+      ctx.exchange(() => ({ moves: [{ item: "actor/c", from: "actor/b", to: ctx.id }] })).catch(() => {});
+      refuse("requested");
     },
     rejectAfterReply(ctx) {
       const sleep = ctx.sleep(10);

@@ -85,7 +85,7 @@ public final class MigrationHost implements ScriptHost {
   }
 
   @Override
-  public void exchange(long handlerId, int operationIndex) {
+  public void exchange(long handlerId, int operationIndex, boolean isAtomicBlock) {
     throw createContextError();
   }
 

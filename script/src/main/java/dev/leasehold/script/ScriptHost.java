@@ -101,8 +101,11 @@ public interface ScriptHost {
 
   void sleep(long handlerId, int operationIndex, long delayMillis);
 
-  /** Starts an exchange, whose legs {@link ScriptInstance#runPlan} gives. */
-  void exchange(long handlerId, int operationIndex);
+  /**
+   * Starts an exchange, whose legs {@link ScriptInstance#runPlan} gives. That of {@code ctx.atomic}
+   * has none, and proceeds if its handler fails.
+   */
+  void exchange(long handlerId, int operationIndex, boolean isAtomicBlock);
 
   void send(List<String> targets, String method, byte[] arguments);
 

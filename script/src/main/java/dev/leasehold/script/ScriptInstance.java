@@ -1,5 +1,6 @@
 package dev.leasehold.script;
 
+import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.script.engine.LoggedInstance;
@@ -11,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The state and suspended handlers of one object. Not thread-safe.
  *
- * <p>A <b>step</b> is one atomic run of script code: it succeeds, or leaves no state change and no
- * effect. A turn record may hold several steps. A method that runs one may throw {@link
+ * <p>A <b>step</b> is one run of script code, which is saved or undone as a whole. A turn record
+ * may hold several steps. A method that runs one may throw {@link
  * dev.leasehold.script.AbandonedStepError}, after which the instance must be discarded.
  *
  * <p>The instance is saved as <b>sections</b> of the object log: the outputs of {@link #writeDelta}
@@ -21,6 +22,10 @@ import org.jspecify.annotations.Nullable;
  * was suspended.
  */
 public interface ScriptInstance {
+  /** What {@code handlers cancel} rejects a sleep or an exchange with. */
+  Failure CANCELLATION =
+      new Failure(ErrorCode.REFUSED, "An operator cancelled the handler", "cancelled", null);
+
   /**
    * Creates an instance without state. Its first delta is a complete log; no snapshot is needed.
    */
@@ -149,7 +154,7 @@ public interface ScriptInstance {
   /** Returns whether a handler remains whose reads took a recording replay over its limit. */
   boolean hasExcessReaders();
 
-  /** Gives each handler of {@link #hasExcessReaders} a deferred cancellation. */
+  /** Gives each handler of {@link #hasExcessReaders} a deferred termination. */
   void cancelExcessReaders(long maxReadBytes);
 
   /** Returns the length of the suspended handlers in the latest complete snapshot. */
@@ -217,26 +222,18 @@ public interface ScriptInstance {
   PlanResult runCommit(long handlerId, int operationIndex, ScriptHost host);
 
   /** Ends a handler without running script code. Returns null if it is gone. Needs no release. */
-  @Nullable StepResult cancelHandler(long handlerId, Failure failure);
+  @Nullable StepResult terminateHandler(long handlerId, Failure failure);
 
   /**
-   * Like {@link #cancelHandler}, after a last step that runs each open {@code finally} and no other
-   * script code.
+   * Makes the sleeps of the suspended handler's next step that begins any reject with {@link
+   * #CANCELLATION}, as deferred steps.
    */
-  @Nullable StepResult unwindHandler(long handlerId, Failure failure, ScriptHost host);
-
-  /**
-   * Returns whether a failed step must run again with its handler's earlier local variables. The
-   * worker then saves the delta, loads the log anew and calls {@link #runDeferredStep}.
-   */
-  boolean needsReload();
+  void cancelNextSleep(long handlerId);
 
   /** Returns the ID of a handler with a deferred step, which should precede other steps, or 0. */
   long findDeferredHandler();
 
-  /**
-   * Takes a result of {@link #findDeferredHandler}. Requires that {@link #needsReload} is false.
-   */
+  /** Takes a result of {@link #findDeferredHandler}. */
   @Nullable StepResult runDeferredStep(long handlerId, ScriptHost host);
 
   /** Requires that {@link #needsReplay} is false, and that no other evaluator is open. */

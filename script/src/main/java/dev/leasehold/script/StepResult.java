@@ -1,7 +1,5 @@
 package dev.leasehold.script;
 
-import dev.leasehold.protocol.ErrorCode;
-import dev.leasehold.protocol.object.DeadLetterContent;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +15,10 @@ import org.jspecify.annotations.Nullable;
  * @param finished whether the handler is gone; the worker then aborts its undecided exchanges too
  * @param limitExceeded whether the step was stopped by the CPU or allocation limit
  * @param unhandledFailure an error that no reply reports, such as an unhandled rejection after it
+ * @param termination set if the handler had suspended, and ends without running further code
+ * @param hasKeptChanges whether {@code failure} came after a change of this step, which is saved.
+ *     The changes of a {@code catch} or {@code finally} that a rejection or refusal has led to do
+ *     not count
  */
 public record StepResult(
     long handlerId,
@@ -25,29 +27,20 @@ public record StepResult(
     @Nullable Failure failure,
     boolean finished,
     boolean limitExceeded,
-    @Nullable Failure unhandledFailure) {
-  /** The reason of an {@link #unhandledFailure} that lists a cleanup's uncertain changes. */
-  public static final String AMBIGUOUS_CLEANUP_REASON = DeadLetterContent.AMBIGUOUS_CLEANUP_REASON;
-
-  /** Begins the message of such a failure, unless version 0.3.0 wrote it. */
-  public static final String AMBIGUOUS_CLEANUP_PREFIX =
-      "A handler failed, and its catch or finally may not match what took effect. ";
-
+    @Nullable Failure unhandledFailure,
+    @Nullable Termination termination,
+    boolean hasKeptChanges) {
   /**
-   * Returns the arguments for {@link HandlerKind#WITHHELD_CHANGES} in a dead letter's {@code
-   * failure}, or null. The details of version 0.3.0 are a script's, and must never be applied.
+   * The content of a terminated handler's dead letter.
+   *
+   * @param report the cause, the unprocessed responses and the outstanding operations
+   * @param arguments those of the handler, as UTF-8 JSON
    */
-  public static byte @Nullable [] findWithheldChanges(Failure failure) {
-    return failure.code() == ErrorCode.SCRIPT_ERROR
-            && AMBIGUOUS_CLEANUP_REASON.equals(failure.reason())
-            && failure.message().startsWith(AMBIGUOUS_CLEANUP_PREFIX)
-        ? failure.details()
-        : null;
-  }
+  public record Termination(String report, byte[] arguments) {}
 
   /** Returns the result of a handler that could not start. */
   public static StepResult createFailed(Failure failure) {
-    return new StepResult(0, null, null, failure, true, false, null);
+    return new StepResult(0, null, null, failure, true, false, null, null, false);
   }
 
   public boolean hasReply() {

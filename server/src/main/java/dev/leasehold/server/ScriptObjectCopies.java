@@ -153,7 +153,7 @@ final class ScriptObjectCopies implements ObjectCopies {
     copy.listHandlers()
         .forEach(
             handler ->
-                copy.cancelHandler(
+                copy.terminateHandler(
                     handler.id(), ObjectReply.Failure.createScriptError("cancelled")));
     Invocation migration =
         targetVersion > stateVersion

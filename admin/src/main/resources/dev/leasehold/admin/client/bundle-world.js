@@ -27,10 +27,7 @@ const NAME_LIST = /^(import|export) (?:\S+, )?\{([^}]*)\}/gm;
 const ENUM_MEMBER = /^( +)([^\s[]+)\[\2\[(".*?"|'.*?')\] = (?:(.*)\] = \3;$)?/gm;
 const FUNCTION_NAME =
   /\b(?:class|function\*?) ([\p{IDC}$]+)|([\p{IDC}$]+) [?|&]*= (?:async\b|class\b|function\b|\((?:.*=>|.*[{[(,]$|$))/gmu;
-const DISPOSAL_BLOCKS =
-  /^( +var (_error\d*) = (_\d*), (_hasError\d*) = true;)(\n +\} finally \{\n.*__callDispose\d*\(_stack\d*, \2, \4)\)/gm;
-const DISPOSAL_HELPER =
-  /^(var __callDispose\d* = \(\w+, (\w+), (\w+))(\) => \{\n(?: .*\n)+? +var \w+ = \(\w+\) => \2 = )\3( \? .*\n(?: .*\n)+? +if \()\3(?=\) throw \2;)/gm;
+const DISPOSAL_CALL = /^( +\} finally \{\n.*__callDispose\d*\(_stack\d*, _error\d*, )(_hasError\d*)\)/gm;
 
 const STAR_EXPORT = /\bexport\s*\*\s*from\s*["'](.+?)["']/g;
 const TYPE_SCRIPT_PATH = /\.m?ts$/;
@@ -58,20 +55,17 @@ async function runBuild(options) {
     write: false,
     metafile: true,
   });
-  const entries = outputFiles.map(({ path, text }) => [relative(".", path), rethrowBeforeDisposal(text)]);
+  const entries = outputFiles.map(({ path, text }) => [relative(".", path), resetDisposalError(text)]);
   return { metafile, texts: /** @type {Record<string, string>} */ (Object.fromEntries(entries)) };
 }
 
 /**
- * esbuild lowers `using` to a `catch` that stores the error and a `finally` that throws it, which the runtime would take
- * for a recovery and a failed cleanup. Here the `catch` rethrows, and the `finally` throws only if a disposal fails. It
- * also resets the error's flag, which would otherwise fail each later run of the block in a loop. No line is added.
+ * esbuild lowers `using` to a `catch` that sets a function-scoped flag, which would fail each later run of the block in a
+ * loop. This resets the flag when the `finally` reads it. No line is added.
  * @param {string} code
  */
-function rethrowBeforeDisposal(code) {
-  return code
-    .replace(DISPOSAL_BLOCKS, "$1 throw $3;$5, $4 = false)")
-    .replace(DISPOSAL_HELPER, "$1, mustThrow = $3$4(mustThrow = true, $3)$5mustThrow");
+function resetDisposalError(code) {
+  return code.replace(DISPOSAL_CALL, "$1$2, $2 = false)");
 }
 
 /** Builds each of `paths` as an entry point. @param {string[]} paths @param {BuildOptions} options */

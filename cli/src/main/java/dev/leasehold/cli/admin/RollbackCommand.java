@@ -50,7 +50,7 @@ public final class RollbackCommand extends AdminCommand {
     StringBuilder text = new StringBuilder();
     if (report.path("count").asInt() > 0) {
       text.append(
-          "%nHandlers that still run a rolled-back release: %s. Stop them with 'leasehold handlers cancel'.%n%s"
+          "%nHandlers that still run a rolled-back release: %s. Stop them with 'leasehold handlers cancel', or with --force if they only wait for calls.%n%s"
               .formatted(
                   report.get("count"),
                   Table.format(

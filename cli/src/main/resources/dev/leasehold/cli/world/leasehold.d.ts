@@ -36,9 +36,11 @@ declare module "leasehold" {
     readonly code: "refused" | "script_error" | "not_found" | (string & {});
     readonly reason?: string;
     readonly details?: any;
+    /** Whether the callee had waited before it failed, so that its changes stay. If false, it had no effect. */
+    readonly isAfterSuspension: boolean;
   }
 
-  /** Throws a refusal. If nothing catches it, the turn is undone and the caller gets `reason` and `details`. */
+  /** Throws a refusal. If nothing catches it, the caller gets `reason` and `details`. That undoes only a handler's first turn. */
   export function refuse(reason: string, details?: unknown): never;
 
   export interface Move {
@@ -169,6 +171,8 @@ declare module "leasehold" {
     send(idOrIds: ObjectId | readonly ObjectId[], method: string, args?: unknown): void;
     /** Moves, creates and destroys items and transfers currency, all or nothing. `plan` is read-only, and runs again before the decision. */
     exchange<R = undefined>(plan: () => ExchangeTerms<R>): Promise<ExchangeResult<R>>;
+    /** Waits, runs the synchronous `change` in a turn of its own, and resolves to its result. A throw undoes it, except for local variables. */
+    atomic<R>(change: () => R extends PromiseLike<unknown> ? never : R): Promise<R>;
     /** Creates an object, as an item of `holder` if given. Refused with `already_exists`. */
     create(id: ObjectId, args?: unknown, options?: { holder?: ObjectId }): Promise<ObjectId>;
     /**

@@ -1,16 +1,20 @@
 package dev.leasehold.gateway.admin;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.gateway.http.RouteRequest;
 import dev.leasehold.gateway.http.RouteResponse;
 import dev.leasehold.gateway.http.Routes;
 import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ObjectRequest;
 import dev.leasehold.protocol.release.TypeManifest;
 import dev.leasehold.protocol.shard.GatewayMessage.CallMode;
@@ -41,7 +45,8 @@ final class ObjectRoutes {
 
   private record QuarantineBody(@Nullable String id, @Nullable String reason) {}
 
-  private record CancelBody(@Nullable String id, @Nullable Long handlerId) {}
+  private record CancelBody(
+      @Nullable String id, @Nullable Long handlerId, @Nullable Boolean force) {}
 
   private final ClusterAccess cluster;
   private final ShardListings listings;
@@ -188,9 +193,14 @@ final class ObjectRoutes {
   }
 
   private RouteResponse cancelHandler(CancelBody body) {
-    return writeObject(
-        body.id(),
-        new ObjectRequest.CancelHandler(RequestChecks.requireField(body.handlerId(), "handlerId")));
+    String objectId = RequestChecks.requireObjectId(body.id());
+    var request =
+        new ObjectRequest.CancelHandler(
+            RequestChecks.requireField(body.handlerId(), "handlerId"),
+            Boolean.TRUE.equals(body.force()));
+    ObjectReply.Success reply = caller.callObject(objectId, request, CallMode.WRITE, null).join();
+    var result = new RawValue(new String(reply.result(), UTF_8));
+    return RouteResponse.json(Map.of("id", objectId, "version", reply.version(), "result", result));
   }
 
   private RouteResponse writeObject(@Nullable String id, ObjectRequest request) {

@@ -15,7 +15,13 @@ final class Exchange {
   enum Kind {
     PLAN,
     CREATE,
-    DESTROY
+    DESTROY,
+    /** {@code ctx.atomic}: a plan without legs. */
+    ATOMIC;
+
+    boolean hasScript() {
+      return this == PLAN || this == ATOMIC;
+    }
   }
 
   /**

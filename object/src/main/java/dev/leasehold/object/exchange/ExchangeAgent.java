@@ -10,6 +10,7 @@ import dev.leasehold.object.exchange.ExchangeChange.SetImportPending;
 import dev.leasehold.object.inventory.AssetLedger;
 import dev.leasehold.protocol.codec.ByteReader;
 import dev.leasehold.protocol.codec.ByteWriter;
+import dev.leasehold.protocol.object.ObjectReply.Failure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -58,7 +59,16 @@ public final class ExchangeAgent {
 
   /** Like {@link #startExchange}, but the plan first runs in a later turn. */
   public void postponeExchange(ExchangeHost host, OperationId operation) {
-    createInitiator(host).postponeExchange(operation);
+    createInitiator(host).postponeExchange(operation, Exchange.Kind.PLAN);
+  }
+
+  /** Like {@link #startExchange} or {@link #postponeExchange}, for {@code ctx.atomic}. */
+  public void startAtomicBlock(ExchangeHost host, OperationId operation, boolean isPostponed) {
+    if (isPostponed) {
+      createInitiator(host).postponeExchange(operation, Exchange.Kind.ATOMIC);
+    } else {
+      createInitiator(host).startExchange(operation, Exchange.Kind.ATOMIC);
+    }
   }
 
   /**
@@ -143,13 +153,19 @@ public final class ExchangeAgent {
   }
 
   /**
-   * Aborts the undecided exchanges of a failed or cancelled handler, and rejects their promises.
-   * Its {@code ctx.create} calls proceed.
+   * Aborts the undecided exchanges of a failed or terminated handler, and rejects their promises.
+   * Its {@code ctx.create} calls and atomic blocks proceed.
    */
   public void abortExchanges(ExchangeHost host, long handlerId) {
-    if (state != null) {
-      createInitiator(host).abortExchanges(handlerId);
-    }
+    rejectExchanges(
+        host,
+        handlerId,
+        Failure.createScriptError("The exchange was aborted because its handler failed"));
+  }
+
+  /** Like {@link #abortExchanges}, with {@code failure}. Returns whether there was any. */
+  public boolean rejectExchanges(ExchangeHost host, long handlerId, Failure failure) {
+    return state != null && createInitiator(host).abortExchanges(handlerId, failure);
   }
 
   /**

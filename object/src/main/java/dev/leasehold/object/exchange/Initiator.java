@@ -65,7 +65,7 @@ final class Initiator {
     this.participant = new Participant(objectId, ledger, state, host);
   }
 
-  /** Starts an exchange of kind PLAN or DESTROY. */
+  /** Starts an exchange of any kind but CREATE. */
   void startExchange(OperationId operation, Kind kind) {
     Exchange.Request request = createRequest(operation, kind, new byte[0]);
     Legs legs = computeLegs(request, Plans.NO_LEGS);
@@ -75,9 +75,9 @@ final class Initiator {
   }
 
   /** Records an attempt without legs, which can be aborted, and sends itself the retry. */
-  void postponeExchange(OperationId operation) {
+  void postponeExchange(OperationId operation, Kind kind) {
     postponeAttempt(
-        new BeginAttempt(createRequest(operation, Kind.PLAN, new byte[0]), 1, 0, Plans.NO_LEGS));
+        new BeginAttempt(createRequest(operation, kind, new byte[0]), 1, 0, Plans.NO_LEGS));
   }
 
   /** Makes an undecided exchange start again in a later turn, and its earlier votes stale. */
@@ -168,7 +168,7 @@ final class Initiator {
   private @Nullable Legs computeLegs(Exchange.Request request, Legs previous) {
     Legs legs =
         switch (request.kind()) {
-          case PLAN -> host.runPlan(request.operation());
+          case PLAN, ATOMIC -> host.runPlan(request.operation());
           case CREATE -> previous;
           case DESTROY ->
               new Legs(
@@ -457,7 +457,7 @@ final class Initiator {
     if (ownSettlement != null) {
       Participant.applyLegs(objectId, ledger, ownSettlement);
     }
-    if (exchange.request.kind() == Kind.PLAN && !host.runCommit(exchange.request.operation())) {
+    if (exchange.request.kind().hasScript() && !host.runCommit(exchange.request.operation())) {
       ledger.rollBack(savepoint);
       abortExchange(exchange);
       return;
@@ -510,16 +510,18 @@ final class Initiator {
     return exchange != null && exchange.phase == phase ? exchange : null;
   }
 
-  void abortExchanges(long handlerId) {
+  /** Returns whether it has rejected any exchange with {@code failure}. */
+  boolean abortExchanges(long handlerId, Failure failure) {
+    boolean hasRejected = false;
     for (Exchange exchange : state.listExchanges(handlerId)) {
-      // Like a call, a creation needs nothing more from its handler.
-      if (!exchange.isDecided() && exchange.request.kind() != Kind.CREATE) {
-        rejectExchange(
-            exchange,
-            Failure.createScriptError(
-                "The exchange was aborted because its handler failed or was cancelled"));
+      // Like a call, a creation or an atomic block does not depend on its handler's outcome.
+      Kind kind = exchange.request.kind();
+      if (!exchange.isDecided() && kind != Kind.CREATE && kind != Kind.ATOMIC) {
+        rejectExchange(exchange, failure);
+        hasRejected = true;
       }
     }
+    return hasRejected;
   }
 
   private void rejectExchange(Exchange exchange, Failure failure) {
@@ -616,7 +618,7 @@ final class Initiator {
               ExchangeJson.formatResult(
                   exchange.getId(), exchange.decidedMoves, exchange.legs.transfers());
           case CREATE -> ExchangeJson.formatString(exchange.legs.moves().getFirst().item());
-          case DESTROY -> "null";
+          case DESTROY, ATOMIC -> "null";
         };
     host.resolveOperation(exchange.request.operation(), resultJson);
   }

@@ -58,9 +58,13 @@ public final class SleepTable {
     recordChange(new Sleep(sleep.handlerId(), sleep.operationIndex(), 0));
   }
 
+  public List<Sleep> listSleeps(long handlerId) {
+    return List.copyOf(
+        byOperation.subSet(new Sleep(handlerId, 0, 0), new Sleep(handlerId + 1, 0, 0)));
+  }
+
   public void removeSleeps(long handlerId) {
-    List.copyOf(byOperation.subSet(new Sleep(handlerId, 0, 0), new Sleep(handlerId + 1, 0, 0)))
-        .forEach(this::removeSleep);
+    listSleeps(handlerId).forEach(this::removeSleep);
   }
 
   public boolean hasChanges() {

@@ -26,6 +26,11 @@ public final class ByteReader {
     return position;
   }
 
+  /** Returns the bytes that were read from {@code startPosition} on. */
+  public byte[] copyBytesSince(int startPosition) {
+    return Arrays.copyOfRange(buffer, startPosition, position);
+  }
+
   public boolean hasRemaining() {
     return position < limit;
   }

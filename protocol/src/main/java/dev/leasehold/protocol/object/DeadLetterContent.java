@@ -32,12 +32,17 @@ public record DeadLetterContent(
   /** The reason in the dead letter of a handler that has replied, and so must not be retried. */
   public static final String UNHANDLED_REJECTION_REASON = "unhandled_rejection";
 
+  /** The reason in the dead letter of a suspended handler that the runtime has ended. */
+  public static final String HANDLER_TERMINATED_REASON = "handler_terminated";
+
+  /** Only versions 0.3.0 and 0.4.0 wrote this reason. */
   public static final String AMBIGUOUS_CLEANUP_REASON = "ambiguous_cleanup";
 
   /** Returns whether a dead letter with {@code failure} holds no message that could be retried. */
   public static boolean isReportOnly(ObjectReply.Failure failure) {
     return failure.code() == ErrorCode.SCRIPT_ERROR
         && (UNHANDLED_REJECTION_REASON.equals(failure.reason())
+            || HANDLER_TERMINATED_REASON.equals(failure.reason())
             || AMBIGUOUS_CLEANUP_REASON.equals(failure.reason()));
   }
 

@@ -51,9 +51,17 @@ public sealed interface ObjectRequest {
   @Tag(3)
   record ListHandlers() implements ObjectRequest {}
 
-  /** Mode {@code WRITE}. Fails the suspended handler and aborts its undecided exchanges. */
+  /**
+   * Mode {@code WRITE}. The result is {@code {outcome}}: {@code rejected} if the handler's
+   * undecided exchanges and pending sleeps were rejected; {@code pending} if it has none, so that
+   * its next sleep will be; {@code terminated} if {@code isForced} or the object can run no script.
+   */
   @Tag(4)
-  record CancelHandler(long handlerId) implements ObjectRequest {}
+  record CancelHandler(long handlerId, @Added boolean isForced) implements ObjectRequest {
+    public CancelHandler(long handlerId) {
+      this(handlerId, false);
+    }
+  }
 
   /** Mode {@code READ}. The result describes the item's recent moves. */
   @Tag(5)

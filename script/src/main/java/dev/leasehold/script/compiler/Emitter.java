@@ -210,8 +210,4 @@ final class Emitter {
   void throwException() {
     code.checkcast(ConstantDescs.CD_Throwable).athrow();
   }
-
-  CharSequence getSourceText(Node node) {
-    return source.getCharacters().subSequence(node.getStart(), node.getFinish());
-  }
 }

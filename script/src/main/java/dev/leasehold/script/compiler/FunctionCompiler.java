@@ -182,8 +182,7 @@ final class FunctionCompiler {
 
   private void compileBody(Emitter emitter) {
     Scopes scopes = new Scopes(emitter, function, outerScopes, captures);
-    new StatementCompiler(
-            emitter, scopes, new ExpressionCompiler(this, emitter, scopes), function.isAsync())
+    new StatementCompiler(emitter, scopes, new ExpressionCompiler(this, emitter, scopes))
         .compileFunctionBody(function);
     if (function.isAsync()) {
       emitter.invoke(AsyncCall.class, "complete", Emitter.ASYNC_CALL, emitter.popToLocal());

@@ -3,7 +3,6 @@ package dev.leasehold.script.compiler;
 import com.oracle.js.parser.ir.Block;
 import com.oracle.js.parser.ir.BlockStatement;
 import com.oracle.js.parser.ir.BreakNode;
-import com.oracle.js.parser.ir.CallNode;
 import com.oracle.js.parser.ir.CaseNode;
 import com.oracle.js.parser.ir.CatchNode;
 import com.oracle.js.parser.ir.ContinueNode;
@@ -15,11 +14,8 @@ import com.oracle.js.parser.ir.ForNode;
 import com.oracle.js.parser.ir.FunctionNode;
 import com.oracle.js.parser.ir.IdentNode;
 import com.oracle.js.parser.ir.IfNode;
-import com.oracle.js.parser.ir.JumpStatement;
 import com.oracle.js.parser.ir.LabelNode;
-import com.oracle.js.parser.ir.LexicalContext;
 import com.oracle.js.parser.ir.LoopNode;
-import com.oracle.js.parser.ir.Node;
 import com.oracle.js.parser.ir.ReturnNode;
 import com.oracle.js.parser.ir.Statement;
 import com.oracle.js.parser.ir.SwitchNode;
@@ -27,19 +23,15 @@ import com.oracle.js.parser.ir.ThrowNode;
 import com.oracle.js.parser.ir.TryNode;
 import com.oracle.js.parser.ir.VarNode;
 import com.oracle.js.parser.ir.WhileNode;
-import com.oracle.js.parser.ir.visitor.NodeVisitor;
 import dev.leasehold.script.compiler.ControlFlow.Target;
-import dev.leasehold.script.compiler.runtime.CompiledCode;
 import dev.leasehold.script.compiler.runtime.Iteration;
 import dev.leasehold.script.compiler.runtime.Operators;
-import dev.leasehold.script.graal.Cleanup;
 import dev.leasehold.script.graal.Values;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Label;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** Compiles the statements of one function. */
@@ -50,7 +42,6 @@ final class StatementCompiler {
   private final ExpressionCompiler expressions;
   private final ControlFlow flow;
   private final Target returnTarget;
-  private final boolean isAsync;
 
   /** Innermost last. */
   private final List<Breakable> breakables = new ArrayList<>();
@@ -62,9 +53,7 @@ final class StatementCompiler {
   private record Breakable(
       @Nullable String name, Target breakTarget, @Nullable Target continueTarget) {}
 
-  StatementCompiler(
-      Emitter emitter, Scopes scopes, ExpressionCompiler expressions, boolean isAsync) {
-    this.isAsync = isAsync;
+  StatementCompiler(Emitter emitter, Scopes scopes, ExpressionCompiler expressions) {
     this.emitter = emitter;
     this.scopes = scopes;
     this.expressions = expressions;
@@ -320,94 +309,7 @@ final class StatementCompiler {
       compileTryCatch(node);
       return;
     }
-    if (isAsync) {
-      boolean isUnconditional =
-          Cleanup.isUnconditionalSource(emitter.getSourceText(node.getFinallyBody()));
-      emitter.invoke(
-          CompiledCode.class,
-          "createFinally",
-          Operand.CODE,
-          emitter.addField(Object.class, _ -> isUnconditional));
-    }
-    Operand cleanup = isAsync ? emitter.popToLocal() : Operand.NULL;
-    AtomicBoolean hasAwait = new AtomicBoolean();
-    flow.withFinalizer(
-        () -> {
-          if (isAsync) {
-            emitTryStart("beginTry", cleanup, hasAwait, !node.getCatchBlocks().isEmpty());
-          }
-          compileTryCatch(node);
-        },
-        completion ->
-            hasAwait.set(
-                compileCleanup("enterFinally", node.getFinallyBody(), cleanup, completion)));
-  }
-
-  /**
-   * Compiles a {@code catch} or {@code finally} block, whose {@code entryMethod} takes {@code
-   * tryCompletion}. Returns whether it contains an {@code await}.
-   */
-  private boolean compileCleanup(
-      String entryMethod, Block block, Operand cleanup, Operand tryCompletion) {
-    int earlierAwaitCount = emitter.awaitCount;
-    emitter.invoke(CompiledCode.class, entryMethod, Operand.CODE, cleanup, tryCompletion);
-    Operand entered = emitter.popToLocal();
-    flow.withFinalizer(
-        () -> compileBlock(block),
-        completion ->
-            emitter.invoke(CompiledCode.class, "exitCleanup", Operand.CODE, entered, completion));
-    return emitter.awaitCount > earlierAwaitCount;
-  }
-
-  private void emitTryStart(
-      String method, Operand cleanup, AtomicBoolean hasAwaitingCleanup, boolean lastArgument) {
-    emitter.invoke(
-        CompiledCode.class,
-        method,
-        Operand.CODE,
-        cleanup,
-        emitter.addField(Object.class, _ -> hasAwaitingCleanup.get()),
-        emitter.addField(Object.class, _ -> lastArgument));
-  }
-
-  /**
-   * Returns whether each branch of {@code block} ends with {@code throw} or {@code refuse} and has
-   * no other jump.
-   */
-  private static boolean alwaysThrows(Block block) {
-    AtomicBoolean hasJump = new AtomicBoolean();
-    block.accept(
-        new NodeVisitor<LexicalContext>(new LexicalContext()) {
-          @Override
-          protected boolean enterDefault(Node node) {
-            if ((node instanceof ReturnNode statement && !isRefusal(statement.getExpression()))
-                || node instanceof JumpStatement) {
-              hasJump.set(true);
-            }
-            return !(node instanceof FunctionNode);
-          }
-        });
-    return endsWithThrow(block) && !hasJump.get();
-  }
-
-  private static boolean endsWithThrow(Block block) {
-    return switch (block.getLastStatement()) {
-      case ThrowNode _ -> true;
-      case ExpressionStatement statement -> isRefusal(statement.getExpression());
-      case ReturnNode statement -> isRefusal(statement.getExpression());
-      case BlockStatement statement -> endsWithThrow(statement.getBlock());
-      case IfNode branch ->
-          branch.getFail() != null
-              && endsWithThrow(branch.getPass())
-              && endsWithThrow(branch.getFail());
-      case null, default -> false;
-    };
-  }
-
-  private static boolean isRefusal(@Nullable Node expression) {
-    return expression instanceof CallNode call
-        && call.getFunction() instanceof IdentNode callee
-        && callee.getName().equals("refuse");
+    flow.withFinalizer(() -> compileTryCatch(node), _ -> compileBlock(node.getFinallyBody()));
   }
 
   private void compileTryCatch(TryNode node) {
@@ -417,41 +319,15 @@ final class StatementCompiler {
     }
     Block block = node.getCatchBlocks().getFirst();
     CatchNode clause = (CatchNode) block.getLastStatement();
-    // The fields are initialized after the blocks are compiled, when these values are known.
-    AtomicBoolean canSuspend = new AtomicBoolean();
-    AtomicBoolean hasAwaitingCatch = new AtomicBoolean();
-    if (isAsync) {
-      emitter.invoke(
-          CompiledCode.class,
-          "createCatch",
-          Operand.CODE,
-          emitter.addField(Object.class, _ -> canSuspend.get()));
-    }
-    Operand cleanup = isAsync ? emitter.popToLocal() : Operand.NULL;
-    int earlierAwaitCount = emitter.awaitCount;
     Label end = code.newLabel();
     emitter.catchExceptions(
         () -> {
-          if (isAsync) {
-            flow.withFinalizer(
-                () -> {
-                  emitTryStart(
-                      "enterTry", cleanup, hasAwaitingCatch, alwaysThrows(clause.getBody()));
-                  compileBlock(node.getBody());
-                },
-                _ -> emitter.invoke(CompiledCode.class, "exitTry", Operand.CODE, cleanup));
-          } else {
-            compileBlock(node.getBody());
-          }
+          compileBlock(node.getBody());
           code.goto_(end);
         });
     emitter.checkStopped();
     emitter.invoke(Operators.class, "getThrownValue", Operand.STACK);
     Operand.Local thrown = emitter.popToLocal();
-    if (isAsync) {
-      emitter.invoke(CompiledCode.class, "selectCaughtValue", Operand.CODE, cleanup, thrown);
-      code.astore(thrown.slot());
-    }
     Expression parameter =
         clause.getDestructuringPattern() != null
             ? clause.getDestructuringPattern()
@@ -462,9 +338,8 @@ final class StatementCompiler {
           if (parameter != null) {
             expressions.assignments.evaluateTarget(parameter, true).writer().accept(thrown);
           }
-          hasAwaitingCatch.set(compileCleanup("enterCatch", clause.getBody(), cleanup, thrown));
+          compileBlock(clause.getBody());
         });
-    canSuspend.set(emitter.awaitCount > earlierAwaitCount);
     emitter.bindLabel(end);
   }
 }

@@ -1,25 +1,23 @@
 package dev.leasehold.script.engine;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.object.ObjectEvent;
 import dev.leasehold.protocol.release.RuntimeTypes;
 import dev.leasehold.script.HandlerKind;
 import dev.leasehold.script.ScriptHost;
+import dev.leasehold.script.engine.Continuation.Operation.Kind;
 import dev.leasehold.script.graal.NativeFunction;
 import dev.leasehold.script.graal.PropertyKey;
 import dev.leasehold.script.graal.Realm;
 import dev.leasehold.script.graal.Values;
-import dev.leasehold.script.replay.RunHistory.Source;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Builds {@code ctx}. A release has only one such object, whose members act on the running step: no
@@ -37,9 +35,6 @@ final class ContextObject {
   private static final PropertyKey ID = new PropertyKey("id");
   private static final PropertyKey TO = new PropertyKey("to");
 
-  /** Replaces an ID from an assumed result, in a step that is undone. */
-  private static final String ASSUMED_OBJECT_ID = "assumed/1";
-
   private ContextObject() {}
 
   static Object create(Realm realm, Supplier<Step> steps) {
@@ -52,20 +47,11 @@ final class ContextObject {
     Realm.defineComputed(
         context, "state", () -> steps.get().getState(), state -> steps.get().setState(state));
     Realm.defineComputed(
-        context,
-        "tickNumber",
-        () -> observeSample(steps.get(), Source.TICK_NUMBER, ScriptHost::getTickNumber),
-        null);
+        context, "tickNumber", () -> observeSample(steps.get(), ScriptHost::getTickNumber), null);
     Realm.defineComputed(
-        context,
-        "elapsedMs",
-        () -> observeSample(steps.get(), Source.ELAPSED_TIME, ScriptHost::getElapsedMillis),
-        null);
+        context, "elapsedMs", () -> observeSample(steps.get(), ScriptHost::getElapsedMillis), null);
     Realm.defineComputed(
-        context,
-        "version",
-        () -> observeSample(steps.get(), Source.OBJECT_VERSION, ScriptHost::getObjectVersion),
-        null);
+        context, "version", () -> observeSample(steps.get(), ScriptHost::getObjectVersion), null);
     Realm.defineComputed(context, "sessions", () -> listSessions(realm, steps.get()), null);
     realm.defineFunction(context, "call", arguments -> beginCall(steps.get(), arguments));
     realm.defineFunction(context, "create", arguments -> beginCreation(steps.get(), arguments));
@@ -86,6 +72,8 @@ final class ContextObject {
     realm.defineFunction(context, "stopTicks", _ -> setTicking(steps.get(), false));
     LedgerFunctions.define(realm, context, steps);
     QueueFunctions.define(realm, context, steps);
+    realm.defineFunction(
+        context, "atomic", arguments -> beginAtomicBlock(steps.get(), arguments.get(0)));
     realm.shareObject(context);
     return context;
   }
@@ -97,8 +85,8 @@ final class ContextObject {
     return Values.fromString(step.handler.invocation.caller());
   }
 
-  private static Object observeSample(Step step, Source source, ToLongFunction<ScriptHost> getter) {
-    return Values.fromLong(step.getSamples().observeSample(source, getter));
+  private static Object observeSample(Step step, ToLongFunction<ScriptHost> getter) {
+    return Values.fromLong(step.hostAccess.observeSample(getter));
   }
 
   private static Object listSessions(Realm realm, Step step) {
@@ -123,7 +111,7 @@ final class ContextObject {
         json.length,
         computeHash(target.hashCode(), method, json),
         host -> host.call(step.handler.id, index, target, method, json, queryOnly));
-    return addOperation(step, null);
+    return step.continuation.addCall(Kind.CALL, target, method).promise;
   }
 
   private static Object beginCreation(Step step, NativeFunction.Arguments arguments) {
@@ -138,7 +126,7 @@ final class ContextObject {
         json.length,
         computeHash(Objects.hashCode(holder), objectId, json),
         host -> host.create(step.handler.id, index, objectId, json, holder));
-    return addOperation(step, null);
+    return step.continuation.addCall(Kind.CREATION, objectId, null).promise;
   }
 
   private static Object beginDestruction(Step step, Object options) {
@@ -152,7 +140,7 @@ final class ContextObject {
     int index = step.continuation.operations.size();
     step.hostAccess.addEffect(
         1, 0, whenIdle ? 3 : 1, host -> host.destroy(step.handler.id, index, whenIdle));
-    return addOperation(step, null);
+    return step.continuation.addOperation(Kind.DESTRUCTION).promise;
   }
 
   private static Object beginSleep(Step step, Object delay) {
@@ -162,9 +150,7 @@ final class ContextObject {
     step.hostAccess.addEffect(
         1, 0, Long.hashCode(delayMillis), host -> host.sleep(step.handler.id, index, delayMillis));
     step.hostAccess.countSleep();
-    Object promise = addOperation(step, null);
-    requireNonNull(step.continuation.findOperation(index)).isSleep = true;
-    return promise;
+    return step.continuation.addOperation(Kind.SLEEP).promise;
   }
 
   private static long requireDelay(Object value, long maxMillis) {
@@ -183,18 +169,27 @@ final class ContextObject {
       throw Values.createTypeError(
           "plan must be a function that returns the legs, but is " + Values.describe(plan));
     }
-    int index = step.continuation.operations.size();
-    step.hostAccess.addEffect(1, 0, 2, host -> host.exchange(step.handler.id, index));
-    return addOperation(step, plan);
+    return addExchange(step, Kind.EXCHANGE, plan);
   }
 
-  static Object addOperation(Step step, @Nullable Object plan) {
-    Object promise = step.release.promises.createPromise();
-    var operation = new Continuation.Operation(promise, plan);
-    operation.isInCleanup = step.release.realm.cleanups.getRunningCleanup() != null;
-    step.continuation.operations.add(operation);
-    step.continuation.outstandingCount++;
-    return promise;
+  private static Object beginAtomicBlock(Step step, Object function) {
+    step.requireSuspendable("ctx.atomic", false);
+    if (!Values.isFunction(function)) {
+      throw Values.createTypeError(
+          "The argument of ctx.atomic must be a function, but is " + Values.describe(function));
+    }
+    return addExchange(step, Kind.ATOMIC, function);
+  }
+
+  /** An atomic block is an exchange without legs, whose commit callback is {@code function}. */
+  private static Object addExchange(Step step, Kind kind, Object function) {
+    int index = step.continuation.operations.size();
+    boolean isAtomicBlock = kind == Kind.ATOMIC;
+    step.hostAccess.addEffect(
+        1, 0, isAtomicBlock ? 4 : 2, host -> host.exchange(step.handler.id, index, isAtomicBlock));
+    Continuation.Operation operation = step.continuation.addOperation(kind);
+    operation.function = function;
+    return operation.promise;
   }
 
   private static Object sendMessage(Step step, NativeFunction.Arguments arguments) {
@@ -323,9 +318,6 @@ final class ContextObject {
   }
 
   private static String requireObjectId(String name, Object value) {
-    if (NativeFunction.isAssumedResult(value)) {
-      return ASSUMED_OBJECT_ID;
-    }
     String objectId = Values.asString(value);
     if (objectId == null || !ObjectIds.isValid(objectId)) {
       throw Values.createTypeError(

@@ -2,20 +2,19 @@ package dev.leasehold.script.engine;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.leasehold.protocol.object.ObjectReply.Failure;
-import dev.leasehold.script.graal.Cleanup;
 import dev.leasehold.script.graal.Promises;
 import dev.leasehold.script.graal.ScriptErrors;
 import dev.leasehold.script.graal.Values;
 import dev.leasehold.script.graal.ViewTable;
+import dev.leasehold.script.legacy.RerunHandler;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.StringJoiner;
-import java.util.stream.IntStream;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,23 +24,16 @@ final class Continuation {
 
   final GraalRelease release;
   final ViewTable views;
-  final Cleanup.Counts cleanups = new Cleanup.Counts();
 
   /** By operation index; null once completed. */
   final List<@Nullable Operation> operations = new ArrayList<>(1);
 
   int outstandingCount;
 
-  /** Whether an operation other than a sleep has succeeded. No failed step can undo that. */
-  boolean hasSuccessfulCall;
-
   /**
    * What the script's function returned, usually a promise. Null once that has become the reply.
    */
   @Nullable Object returnedValue;
-
-  /** The latest copy of an error, which has no stack trace, and the failure of its original. */
-  Map.@Nullable Entry<Object, Failure> copiedError;
 
   /** Rejected promises that the handler may still await. */
   List<Object> unhandledRejections = List.of();
@@ -54,34 +46,37 @@ final class Continuation {
 
   @Nullable SplittableRandom random;
 
-  /** Null until a step of the handler has been undone in part. */
-  @Nullable Compensations compensations;
+  /** Null unless {@link Handler#hasRerun}. */
+  final @Nullable RerunHandler rerunHandler;
 
-  /**
-   * {@code CleanupTracker.getSequence} after the handler's latest rerun of format 3, or -1. That
-   * format does not log what was undone, so the cleanups that were open keep the rules of 0.3.0.
-   */
-  long format3RerunSequence = -1;
-
-  /**
-   * The message of an error whose changes were saved on the assumption that it is handled, or null.
-   */
-  @Nullable String assumedHandledError;
-
-  /** Whether the handler has awaited outside cleanups since {@link #assumedHandledError}. */
-  boolean hasRecovered;
-
-  /** The {@link Compensations#undoneError} after which the handler has awaited outside cleanups. */
-  @Nullable String recoveredUndoneError;
-
-  final SavedAmounts savedAmounts = new SavedAmounts();
-
-  /** A call, creation, destruction or exchange that the handler began. */
+  /** Something that the handler began with a function of {@code ctx}, and can await. */
   static final class Operation {
+    enum Kind {
+      CALL("call"),
+      SERVICE_CALL("callService"),
+      CREATION("create"),
+      DESTRUCTION("destroy"),
+      SLEEP("sleep"),
+      EXCHANGE("exchange"),
+      ATOMIC("atomic");
+
+      private final String functionName;
+
+      Kind(String functionName) {
+        this.functionName = functionName;
+      }
+    }
+
+    final Kind kind;
     final Object promise;
 
-    /** The plan function; null unless this is an exchange. */
-    final @Nullable Object plan;
+    /** The object or service that is called or created, or null. */
+    @Nullable String target;
+
+    @Nullable String method;
+
+    /** The plan of an exchange, or the function of an atomic block; otherwise null. */
+    @Nullable Object function;
 
     Object latestTerms = Values.UNDEFINED;
     Object commitResult = Values.UNDEFINED;
@@ -89,37 +84,29 @@ final class Continuation {
     /** What the latest plan or commit threw. */
     @Nullable Object thrownValue;
 
-    boolean isSleep;
-
-    /** Whether a {@code catch} or {@code finally} began it. */
-    boolean isInCleanup;
-
-    /** Whether it is an exchange whose commit is saved. */
-    boolean isCommitted;
-
     /** Whether the latest plan destroys the handler's own object. */
     boolean destroysInitiator;
 
-    /** Whether the cleanups of a failed step began it, or the code that follows them. */
-    boolean continuesCleanup;
-
-    /** Not null if the step that this operation resumes needs a {@link CleanupFilter}. */
-    CleanupFilter.@Nullable Allowance allowance;
-
-    Operation(Object promise, @Nullable Object plan) {
+    Operation(Kind kind, Object promise) {
+      this.kind = kind;
       this.promise = promise;
-      this.plan = plan;
     }
 
-    /** Returns whether it can change another object although its handler ends now. */
-    boolean mayTakeEffect() {
-      return !isSleep && (plan == null || isCommitted);
+    boolean isSleep() {
+      return kind == Kind.SLEEP;
+    }
+
+    String describe() {
+      return Stream.of(target, method)
+          .filter(Objects::nonNull)
+          .collect(Collectors.joining(", ", kind.functionName + "(", ")"));
     }
   }
 
   Continuation(GraalRelease release) {
     this.release = release;
     this.views = new ViewTable(release.viewFactory);
+    rerunHandler = release.realm.cleanups == null ? null : new RerunHandler();
   }
 
   @Nullable Operation findOperation(int index) {
@@ -157,27 +144,27 @@ final class Continuation {
       if (operation != null) {
         remainingCount--;
         roots.add(operation.promise);
-        if (operation.plan != null) {
-          Collections.addAll(roots, operation.plan, operation.latestTerms, operation.commitResult);
+        if (operation.function != null) {
+          Collections.addAll(
+              roots, operation.function, operation.latestTerms, operation.commitResult);
         }
       }
     }
     return roots;
   }
 
-  Stream<Integer> streamOutstandingIndexes() {
-    return IntStream.range(0, operations.size())
-        .filter(index -> operations.get(index) != null)
-        .boxed();
+  Operation addOperation(Operation.Kind kind) {
+    Operation operation = new Operation(kind, release.promises.createPromise());
+    operations.add(operation);
+    outstandingCount++;
+    return operation;
   }
 
-  /**
-   * Returns the first of the outstanding {@code indexes}. Sleeps are last, as they may be timeouts.
-   */
-  int selectNextOperation(Stream<Integer> indexes) {
-    return indexes
-        .min(Comparator.comparing(index -> requireNonNull(findOperation(index)).isSleep))
-        .orElseThrow();
+  Operation addCall(Operation.Kind kind, String target, @Nullable String method) {
+    Operation operation = addOperation(kind);
+    operation.target = target;
+    operation.method = method;
+    return operation;
   }
 
   Operation completeOperation(int index) {

@@ -25,15 +25,10 @@ final class Failures {
   private final Object createCallError;
   private final Object getCallErrorCode;
   private final Object formatValue;
-  private final Object createAssumedResult;
-  private final Object encodeThrownValue;
   private final Object decodeThrownValue;
 
   Failures(ScriptJson json, Object runtimeExports) {
     this.json = json;
-    createAssumedResult =
-        Values.getProperty(runtimeExports, new PropertyKey("createAssumedResult"));
-    encodeThrownValue = Values.getProperty(runtimeExports, new PropertyKey("encodeThrownValue"));
     decodeThrownValue = Values.getProperty(runtimeExports, new PropertyKey("decodeThrownValue"));
     createCallError = Values.getProperty(runtimeExports, new PropertyKey("createCallError"));
     getCallErrorCode = Values.getProperty(runtimeExports, new PropertyKey("getCallErrorCode"));
@@ -48,7 +43,8 @@ final class Failures {
         Values.fromString(failure.code().getWireName()),
         Values.fromString(failure.message()),
         Values.fromString(failure.reason()),
-        details == null ? Values.UNDEFINED : json.parse(details));
+        details == null ? Values.UNDEFINED : json.parse(details),
+        failure.isAfterSuspension());
   }
 
   /** Returns an exception that throws one of the runtime's refusals in the script. */
@@ -63,13 +59,8 @@ final class Failures {
             details));
   }
 
-  /** See {@link Step#assumeSuccess}. */
-  Object createAssumedResult() {
-    return Values.callFunction(createAssumedResult, Values.UNDEFINED);
-  }
-
-  boolean isRefusal(Object thrown) {
-    return ErrorCode.REFUSED.getWireName().equals(findErrorCode(thrown));
+  boolean isCallError(Object thrown) {
+    return findErrorCode(thrown) != null;
   }
 
   private @Nullable String findErrorCode(Object thrown) {
@@ -123,14 +114,7 @@ final class Failures {
     return new Failure(first.code(), lines.toString(), first.reason(), first.details());
   }
 
-  /**
-   * Returns JSON from which another realm of {@code release} can create a copy of {@code value}.
-   */
-  String encodeThrownValue(GraalRelease release, Object value) {
-    return Values.callFunction(encodeThrownValue, Values.UNDEFINED, value, listFunctions(release))
-        .toString();
-  }
-
+  /** Copies an error of a {@code StoredRerun}. */
   Object decodeThrownValue(GraalRelease release, String text) {
     return Values.callFunction(
         decodeThrownValue, Values.UNDEFINED, Values.fromString(text), listFunctions(release));

@@ -27,7 +27,6 @@ import dev.leasehold.script.graal.ViewFactory;
 import dev.leasehold.script.limits.HeapUsage;
 import dev.leasehold.script.limits.Watchdog;
 import dev.leasehold.script.replay.Observation;
-import dev.leasehold.script.state.InvalidValueException;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
@@ -85,7 +84,11 @@ final class GraalRelease implements LoadedRelease {
     LEGACY,
     LEGACY_COMPILED,
     /** Compiled, with the placeholder for {@code URL} that version 0.2.0 defined. */
-    URL_PLACEHOLDER;
+    URL_PLACEHOLDER,
+    /** Interpreted, with a {@code CleanupTracker}, for the handlers that have a stored rerun. */
+    RERUN,
+    /** Both {@link #LEGACY} and {@link #RERUN}. */
+    LEGACY_RERUN;
 
     boolean isCompiled() {
       return this == COMPILED || this == LEGACY_COMPILED || this == URL_PLACEHOLDER;
@@ -108,7 +111,11 @@ final class GraalRelease implements LoadedRelease {
       if (mode == Mode.VALIDATED) {
         sources.requireKnownSettings();
       }
-      realm = new Realm(sources, mode == Mode.LEGACY || mode == Mode.LEGACY_COMPILED);
+      realm =
+          new Realm(
+              sources,
+              mode == Mode.LEGACY || mode == Mode.LEGACY_COMPILED || mode == Mode.LEGACY_RERUN,
+              mode == Mode.RERUN || mode == Mode.LEGACY_RERUN);
     } catch (ModuleLoader.ModuleException error) {
       throw new InvalidReleaseException(List.of(error.getError()));
     }
@@ -266,7 +273,9 @@ final class GraalRelease implements LoadedRelease {
    * not name the mode, but a script can observe it, for example in the text of an error.
    */
   List<Mode> listReplayModes(Handler handler) {
-    if (handler.isLegacy) {
+    if (handler.hasRerun) {
+      return List.of(handler.isLegacy ? Mode.LEGACY_RERUN : Mode.RERUN);
+    } else if (handler.isLegacy) {
       return List.of(Mode.LEGACY, Mode.LEGACY_COMPILED);
     }
     return List.of(
@@ -291,17 +300,7 @@ final class GraalRelease implements LoadedRelease {
 
   Observation.Checksum computeChecksum(Continuation continuation) {
     return new Observation.Checksum(
-        getChecksumLayout(),
-        localsChecksum.computeChecksum(continuation.listRoots(), /* includesErrors= */ true));
-  }
-
-  /** Returns a hash that is equal for an error and its copy, or 1 if there are too many values. */
-  int hashValues(List<Object> values) {
-    try {
-      return localsChecksum.computeChecksum(values, /* includesErrors= */ false);
-    } catch (InvalidValueException _) {
-      return 1;
-    }
+        getChecksumLayout(), localsChecksum.computeChecksum(continuation.listRoots()));
   }
 
   boolean isDeterministic() {
@@ -339,7 +338,9 @@ final class GraalRelease implements LoadedRelease {
       sharedData.restore();
     }
     currentStep = null;
-    realm.cleanups.endStep();
+    if (realm.cleanups != null) {
+      realm.cleanups.endStep();
+    }
     promises.endStep();
     realm.leave();
   }

@@ -38,6 +38,12 @@ final class Handler {
   /** Whether version 0.1.0 began this handler. */
   boolean isLegacy;
 
+  /** Whether one of its logged steps is a {@link StepInput.Rerun}. */
+  boolean hasRerun;
+
+  /** See {@link LogEntry.Cancellation}. */
+  boolean isCancellationPending;
+
   /** Null before the first step, until replay after a load, and once stopped. */
   @Nullable Continuation continuation;
 
@@ -61,6 +67,7 @@ final class Handler {
   void countStep(LogEntry.HandlerStep step) {
     stepCount++;
     hasReplied = step.hasReplied();
+    hasRerun |= step.input() instanceof StepInput.Rerun;
     StepInput input = StepInput.getOriginal(step.input());
     replayBytes +=
         step.changes().length

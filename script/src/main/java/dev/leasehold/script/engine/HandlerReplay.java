@@ -115,7 +115,7 @@ final class HandlerReplay {
       }
     }
     Step step =
-        new Step(instance, tree, handler, entry.input(), new HostAccess(entry.observations()));
+        Step.create(instance, tree, handler, entry.input(), new HostAccess(entry.observations()));
     step.wasUndoneWhenLogged = (entry.fingerprint() & Step.UNDONE_BIT) != 0;
     if (reads == null && snapshotBuilder != null) {
       snapshotBuilder.recordStep(entry, step);

@@ -65,6 +65,10 @@ final class HandlerSnapshotBuilder {
       } else {
         handler.continuation.views.listNodes().forEach(node -> addIfRemoved(handler, node));
       }
+      if (handler.isCancellationPending) {
+        entries.add(
+            new HandlerSnapshot.Entry(new LogEntry.Cancellation(handler.id, true), NO_READS));
+      }
       if (!handler.deferredInputs.isEmpty()) {
         var deferral = new LogEntry.Deferral(handler.id, handler.deferredInputs);
         entries.add(new HandlerSnapshot.Entry(deferral, NO_READS));

@@ -1,16 +1,14 @@
 package dev.leasehold.script.engine;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.leasehold.script.LedgerView;
 import dev.leasehold.script.ScriptHost;
 import dev.leasehold.script.graal.Values;
-import dev.leasehold.script.replay.ChangeSummary;
 import dev.leasehold.script.replay.Observation;
-import dev.leasehold.script.state.AmountVisitor;
 import dev.leasehold.script.view.ViewRecording;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -41,21 +39,10 @@ final class HostAccess {
   private long effectCount;
   private long effectBytes;
   private int sleepCount;
-  private @Nullable List<TimerChange> timerChanges;
+  private @Nullable Map<String, Integer> timerChanges;
   private int fingerprint;
   private int logLineCount;
   private boolean hasChecksumMismatch;
-
-  /** Not null while it records. */
-  @Nullable CleanupRecorder recorder;
-
-  @Nullable ChangeTracker tracker;
-
-  /** Applies only once {@link #tracker} is set. */
-  @Nullable CompensationFilter compensationFilter;
-
-  /** The indexes in {@link #effects} of those that are withheld; null if there is none. */
-  private @Nullable BitSet discardedEffects;
 
   /** Not null in the step of a watched view. */
   @Nullable ViewRecording viewRecording;
@@ -93,6 +80,14 @@ final class HostAccess {
       viewRecording.addHostRead(() -> getter.applyAsLong(source) == value);
     }
     return value;
+  }
+
+  /** As {@link #observeNumber}, for a value that differs from step to step, such as the time. */
+  long observeSample(ToLongFunction<ScriptHost> getter) {
+    if (viewRecording != null) {
+      viewRecording.markSampleRead();
+    }
+    return observeNumber(getter);
   }
 
   List<String> observeIds(Function<LedgerView, List<String>> getter) {
@@ -172,22 +167,8 @@ final class HostAccess {
     return balanceChanges == null ? 0 : balanceChanges.getOrDefault(currency, 0L);
   }
 
-  void changeBalance(String currency, long requestedDifference) {
-    long allowed =
-        recorder == null
-            ? requestedDifference
-            : recorder.recordBalanceChange(currency, requestedDifference);
-    if (tracker != null) {
-      tracker.recordBalanceChange(currency, allowed);
-    }
-    long difference =
-        tracker == null || compensationFilter == null || allowed == 0
-            ? allowed
-            : compensationFilter.filterBalanceChange(currency, allowed, tracker.getOrigin());
-    if (difference == 0 && requestedDifference != 0) {
-      return;
-    }
-    appendEffect(
+  void changeBalance(String currency, long difference) {
+    addEffect(
         1,
         0,
         currency.hashCode() + Long.hashCode(difference),
@@ -203,13 +184,6 @@ final class HostAccess {
    * what the script did.
    */
   void addEffect(int count, int byteCount, int hash, Consumer<ScriptHost> effect) {
-    appendEffect(count, byteCount, hash, effect);
-    if (tracker != null) {
-      tracker.recordEffect(effects.size() - 1);
-    }
-  }
-
-  private void appendEffect(int count, int byteCount, int hash, Consumer<ScriptHost> effect) {
     if (effectCount + count > MAX_EFFECT_COUNT) {
       throw Values.createRangeError(
           "A turn can have at most "
@@ -227,37 +201,11 @@ final class HostAccess {
     if (effects.isEmpty()) {
       effects = new ArrayList<>(4);
     }
-    if (recorder != null) {
-      recorder.recordEffect(effects.size());
-    }
     effects.add(effect);
   }
 
-  int getNextEffectIndex() {
-    return effects.size();
-  }
-
-  void visitBalanceChanges(AmountVisitor visitor) {
-    if (balanceChanges != null) {
-      balanceChanges.forEach(
-          (currency, sum) ->
-              visitor.visitDifference(ChangeSummary.Target.LEDGER_ID, currency, sum.doubleValue()));
-    }
-  }
-
-  EffectDescription describeEffect(int index) {
-    return EffectDescription.describeEffect(effects.get(index));
-  }
-
-  void discardEffect(int index) {
-    if (discardedEffects == null) {
-      discardedEffects = new BitSet();
-    }
-    discardedEffects.set(index);
-  }
-
-  boolean isDiscarded(int index) {
-    return discardedEffects != null && discardedEffects.get(index);
+  Map<String, Long> getBalanceChanges() {
+    return requireNonNullElse(balanceChanges, Map.of());
   }
 
   /** Counts a sleep, or the timeout of a service request. */
@@ -265,30 +213,15 @@ final class HostAccess {
     sleepCount++;
   }
 
-  private record TimerChange(int effectIndex, String name, int byteCount) {}
-
   /**
    * Records that the latest effect sets a timer whose name, method and arguments have {@code
    * byteCount} bytes, or cancels it if that is 0.
    */
   void recordTimerChange(String name, int byteCount) {
     if (timerChanges == null) {
-      timerChanges = new ArrayList<>(2);
+      timerChanges = new HashMap<>(2);
     }
-    timerChanges.add(new TimerChange(effects.size() - 1, name, byteCount));
-  }
-
-  private Map<String, Integer> getFinalTimerBytes() {
-    if (timerChanges == null) {
-      return Map.of();
-    }
-    Map<String, Integer> bytesByName = new HashMap<>();
-    for (TimerChange change : timerChanges) {
-      if (!isDiscarded(change.effectIndex())) {
-        bytesByName.put(change.name(), change.byteCount());
-      }
-    }
-    return bytesByName;
+    timerChanges.put(name, byteCount);
   }
 
   void addQueueName(String name) {
@@ -308,7 +241,8 @@ final class HostAccess {
       return violation;
     }
     return stateGrowthBytes > 0 || sleepCount > 0 || timerChanges != null || balanceChanges != null
-        ? requireNonNull(host).checkGrowth(stateGrowthBytes, sleepCount, getFinalTimerBytes())
+        ? requireNonNull(host)
+            .checkGrowth(stateGrowthBytes, sleepCount, requireNonNullElse(timerChanges, Map.of()))
         : null;
   }
 
@@ -318,9 +252,7 @@ final class HostAccess {
 
   void applyEffects() {
     for (int index = 0; index < effects.size(); index++) {
-      if (!isDiscarded(index)) {
-        effects.get(index).accept(requireNonNull(host));
-      }
+      effects.get(index).accept(requireNonNull(host));
     }
   }
 

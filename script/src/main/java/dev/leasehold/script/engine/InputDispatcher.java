@@ -5,17 +5,13 @@ import static java.util.Objects.requireNonNull;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.script.HandlerKind;
 import dev.leasehold.script.Invocation;
-import dev.leasehold.script.graal.CleanupTracker;
 import dev.leasehold.script.graal.Promises;
 import dev.leasehold.script.graal.PropertyKey;
-import dev.leasehold.script.graal.TryTracker;
 import dev.leasehold.script.graal.Values;
+import dev.leasehold.script.legacy.WithheldChanges;
 import dev.leasehold.script.replay.StepInput;
 import dev.leasehold.script.state.InvalidValueException;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Set;
 
 /**
  * Passes the input of a {@link Step} to the script: calls the function that it names, or settles a
@@ -28,16 +24,17 @@ final class InputDispatcher {
 
   private InputDispatcher() {}
 
-  static void dispatchInput(Step step, StepInput input) {
+  static void dispatchInput(Step step) {
     GraalRelease release = step.release;
     Continuation continuation = step.continuation;
-    switch (input) {
+    switch (StepInput.getOriginal(step.input)) {
       case StepInput.Start _ -> continuation.returnedValue = startHandler(step);
       case StepInput.Resolve(int index, byte[] json) -> {
         Continuation.Operation operation = continuation.completeOperation(index);
-        continuation.hasSuccessfulCall |= !operation.isSleep;
         Object value = release.json.parse(json);
-        if (operation.plan != null) {
+        if (operation.kind == Continuation.Operation.Kind.ATOMIC) {
+          value = operation.commitResult;
+        } else if (operation.function != null) {
           Values.setProperty(value, RESULT, operation.commitResult);
         }
         release.promises.fulfill(operation.promise, value);
@@ -52,74 +49,8 @@ final class InputDispatcher {
       }
       case StepInput.Plan _ -> runPlan(step, step.getExchange());
       case StepInput.Commit _ -> runCommit(step, step.getExchange());
-      case StepInput.Rerun rerun -> {
-        planUnwinding(step, rerun);
-        dispatchInput(step, rerun.input());
-      }
-      case StepInput.Cancel cancel -> unwindHandler(step, cancel.failure());
-    }
-  }
-
-  private static void planUnwinding(Step step, StepInput.Rerun rerun) {
-    GraalRelease release = step.release;
-    StepInput.ContinuedError continued = rerun.continuedError();
-    Object error =
-        continued == null
-            ? release.failures.toScriptValue(rerun.failure())
-            : copyError(step, continued.value(), rerun.failure());
-    Map<Integer, TryTracker.Skip> skips = new HashMap<>();
-    rerun
-        .skippedTries()
-        .forEach(
-            (number, skipped) ->
-                skips.put(
-                    number,
-                    new TryTracker.Skip(
-                        copyError(step, skipped.value(), skipped.failure()),
-                        skipped.randomPosition(),
-                        skipped.isCaught())));
-    release.realm.cleanups.tries.skipTries(skips);
-    Map<Integer, Object> caughtValues = new HashMap<>();
-    rerun
-        .caughtValues()
-        .forEach(
-            (catchNumber, text) ->
-                caughtValues.put(
-                    catchNumber,
-                    text.isEmpty() ? error : release.failures.decodeThrownValue(release, text)));
-    boolean failsReply = continued == null && step.continuation.returnedValue != null;
-    release.realm.cleanups.planUnwinding(
-        new CleanupTracker.Unwinding(
-            error,
-            Set.copyOf(rerun.segmentIds()),
-            failsReply,
-            caughtValues,
-            continued == null ? 0 : continued.cleanupDepth(),
-            /* closesIterators= */ !rerun.isFormat3()));
-    // The first run has written it.
-    step.hostAccess.suppressOutput();
-  }
-
-  private static Object copyError(Step step, String text, Failure failure) {
-    Failures failures = step.release.failures;
-    Object error =
-        text.isEmpty()
-            ? failures.toScriptValue(failure)
-            : failures.decodeThrownValue(step.release, text);
-    step.continuation.copiedError = Map.entry(error, failure);
-    return error;
-  }
-
-  /** Also rejects what a {@code finally} awaits, so that an enclosing one runs too. */
-  private static void unwindHandler(Step step, Failure cause) {
-    GraalRelease release = step.release;
-    Object error = release.failures.toScriptValue(cause);
-    for (int index = 0; index < step.continuation.operations.size(); index++) {
-      if (step.continuation.findOperation(index) != null) {
-        release.realm.cleanups.unwindAll(error);
-        release.promises.reject(step.continuation.completeOperation(index).promise, error);
-        release.promises.runJobs();
-      }
+      case StepInput.Rerun _, StepInput.Terminate _ ->
+          throw new IllegalArgumentException("No script can receive " + step.input);
     }
   }
 
@@ -128,17 +59,22 @@ final class InputDispatcher {
     exchange.latestTerms =
         requireSynchronous(
             "plan",
-            step.release.realm.callFunction(requireNonNull(exchange.plan), Values.UNDEFINED));
+            step.release.realm.callFunction(requireNonNull(exchange.function), Values.UNDEFINED));
     step.legs = new LegsReader(step).readLegs(exchange.latestTerms);
     exchange.destroysInitiator = step.legs.destroysObject(step.instance.objectId);
   }
 
   private static void runCommit(Step step, Continuation.Operation exchange) {
-    Object callback = Values.getProperty(exchange.latestTerms, COMMIT);
+    boolean isAtomicBlock = exchange.kind == Continuation.Operation.Kind.ATOMIC;
+    Object callback =
+        isAtomicBlock
+            ? requireNonNull(exchange.function)
+            : Values.getProperty(exchange.latestTerms, COMMIT);
     if (!Values.isAbsent(callback)) {
       exchange.commitResult =
           requireSynchronous(
-              "commit", step.release.realm.callFunction(callback, exchange.latestTerms));
+              isAtomicBlock ? "The function of ctx.atomic" : "commit",
+              step.release.realm.callFunction(callback, exchange.latestTerms));
     }
   }
 
@@ -153,8 +89,19 @@ final class InputDispatcher {
               : Values.UNDEFINED;
       case INIT -> runInit(step);
       case MIGRATION -> runMigrations(step);
-      case WITHHELD_CHANGES -> WithheldChanges.applyChanges(step);
+      case WITHHELD_CHANGES -> applyWithheldChanges(step);
     };
+  }
+
+  private static Object applyWithheldChanges(Step step) {
+    new WithheldChanges(
+            step.tree,
+            step.transaction,
+            step.continuation.views,
+            step.release.contextObject,
+            (reason, message) -> LedgerFunctions.createRefusal(step, reason, message))
+        .applyChanges(step.handler.invocation.arguments(), step.instance.getStateVersion());
+    return Values.UNDEFINED;
   }
 
   private static Object runInit(Step step) {

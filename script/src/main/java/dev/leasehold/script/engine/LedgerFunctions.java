@@ -55,6 +55,7 @@ final class LedgerFunctions {
 
   /** Returns a refusal whose details name the running object. */
   static RuntimeException createRefusal(Step step, String reason, String message) {
+    step.recordRefusal();
     Object details = step.release.realm.createObject();
     Values.setProperty(details, OBJECT, Values.fromString(step.instance.objectId));
     return step.release.failures.createRefusal(reason, message, details);

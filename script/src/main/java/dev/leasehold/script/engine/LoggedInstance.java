@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.asset.Legs;
 import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.script.HandlerKind;
@@ -39,6 +40,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs an object's steps and logs them, so that {@link HandlerReplay} can restore its handlers. */
 public final class LoggedInstance extends HandlerTable implements ScriptInstance {
   private static final byte[] NO_HANDLER_SNAPSHOT = {};
+  private static final Legs NO_LEGS = new Legs(List.of(), List.of(), List.of());
 
   final String objectId;
   final String typeName;
@@ -65,7 +67,6 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
   private boolean hasDelta;
   private boolean hasStateDelta;
   private boolean hasLog;
-  private boolean needsReload;
 
   /** False if no handler has {@link Handler#deferredInputs}. */
   private boolean mayHaveDeferredInputs;
@@ -134,8 +135,15 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
         case LogEntry.Deferral(long handlerId, List<StepInput> inputs) -> {
           Handler handler = findHandler(handlerId);
           if (handler != null) {
-            handler.deferredInputs = inputs;
+            // Nothing of a deferred rerun was saved, so its original input can run.
+            handler.deferredInputs = inputs.stream().map(StepInput::getOriginal).toList();
             mayHaveDeferredInputs = true;
+          }
+        }
+        case LogEntry.Cancellation(long handlerId, boolean isPending) -> {
+          Handler handler = findHandler(handlerId);
+          if (handler != null) {
+            handler.isCancellationPending = isPending;
           }
         }
         case LogEntry.HandlerStep step -> {
@@ -266,7 +274,7 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
           Failure.createScriptError(
               "The handler %s exceeded its limit: the suspended handlers of %s have read more than %d KiB of state. Continue long jobs with ctx.setTimer"
                   .formatted(handler.invocation.name(), objectId, maxReadBytes >> 10));
-      deferInput(handler, handler.deferredInputs.size(), new StepInput.Cancel(failure, null));
+      deferInput(handler, new StepInput.Terminate(failure, null));
     }
   }
 
@@ -342,10 +350,6 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
     handler.id = handlerId;
     handler.continuation = new Continuation(release);
     Step step = runStep(handler, StepInput.START, host);
-    while (step.rerun != null) {
-      handler.continuation = new Continuation(release);
-      step = runStep(handler, step.rerun, host);
-    }
     commitStep(step, host);
     if (!step.undone
         && (invocation.kind() == HandlerKind.INIT || invocation.kind() == HandlerKind.MIGRATION)) {
@@ -407,82 +411,38 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
     if (handler.deferredInputs.isEmpty()) {
       return runInput(handler, input, host);
     }
-    deferInput(handler, handler.deferredInputs.size(), input);
-    return createDeferredResult(handler, false);
+    deferInput(handler, input);
+    return new StepResult(
+        handler.id, handler.attachment, null, null, false, false, null, null, false);
   }
 
   private StepResult runInput(Handler handler, StepInput input, ScriptHost host) {
-    boolean hadReplied = handler.hasReplied;
-    Failure stopReason =
-        input instanceof StepInput.Cancel cancel ? cancel.failure() : handler.findStopReason();
-    StepResult result;
-    if (stopReason != null
-        && (handler.continuation == null
-            || (!handler.continuation.cleanups.hasOpenFinally()
-                && handler.continuation.unhandledRejections.isEmpty()))) {
-      result = finishHandler(handler, stopReason);
-    } else {
-      Step step =
-          runStep(
-              handler,
-              stopReason == null ? input : createCancellation(handler, input, stopReason),
-              host);
-      if (deferReplacement(step)) {
-        return createDeferredResult(handler, step.limitExceeded);
+    Failure cause =
+        input instanceof StepInput.Terminate termination
+            ? termination.failure()
+            : handler.findStopReason();
+    boolean limitExceeded = false;
+    if (cause == null) {
+      Step step = runStep(handler, input, host);
+      if (!step.aborted) {
+        commitStep(step, host);
+        return createResult(step);
       }
-      commitStep(step, host);
-      result = createResult(step);
+      cause = requireNonNull(step.failure);
+      limitExceeded = step.limitExceeded;
     }
-    if (hadReplied && result.failure() != null) {
-      host.log("script_error", "After the handler had returned: " + result.failure().message());
-      return new StepResult(
-          handler.id,
-          handler.attachment,
-          null,
-          null,
-          result.finished(),
-          result.limitExceeded(),
-          CleanupFilter.mergeReport(result.unhandledFailure(), result.failure()));
+    if (handler.hasReplied) {
+      host.log("script_error", "After the handler had returned: " + cause.message());
     }
-    return result;
+    return endHandler(handler, cause, input, limitExceeded);
   }
 
-  private static StepInput createCancellation(Handler handler, StepInput input, Failure failure) {
-    StepInput.Cancel cancel =
-        input instanceof StepInput.Cancel given
-            ? given
-            : new StepInput.Cancel(failure, StepInput.findResponse(input));
-    return handler.invocation.kind() == HandlerKind.QUERY
-        ? cancel.withStage(StepInput.Cancel.Stage.CERTAIN, null)
-        : CancellationProbe.skipIfUnneeded(cancel, requireNonNull(handler.continuation));
-  }
-
-  /** Returns false if {@code step} has no replacement. */
-  private boolean deferReplacement(Step step) {
-    StepInput replacement = step.findReplacement();
-    if (replacement != null) {
-      step.handler.continuation = null;
-      needsReload = true;
-      deferInput(step.handler, 0, replacement);
-    }
-    return replacement != null;
-  }
-
-  private void deferInput(Handler handler, int index, StepInput input) {
+  private void deferInput(Handler handler, StepInput input) {
     List<StepInput> inputs = new ArrayList<>(handler.deferredInputs);
-    inputs.add(index, input);
+    inputs.add(input);
     handler.deferredInputs = inputs;
     mayHaveDeferredInputs = true;
     appendEntry(new LogEntry.Deferral(handler.id, inputs));
-  }
-
-  private static StepResult createDeferredResult(Handler handler, boolean limitExceeded) {
-    return new StepResult(handler.id, handler.attachment, null, null, false, limitExceeded, null);
-  }
-
-  @Override
-  public boolean needsReload() {
-    return needsReload;
   }
 
   @Override
@@ -500,9 +460,6 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
 
   @Override
   public @Nullable StepResult runDeferredStep(long handlerId, ScriptHost host) {
-    if (needsReload) {
-      throw new IllegalStateException(objectId + " must be loaded anew before a deferred step");
-    }
     restoreHandlers(host);
     Handler handler = requireNonNull(findHandler(handlerId));
     StepInput input = requireNonNull(handler.takeDeferredInput());
@@ -521,12 +478,27 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
   }
 
   @Override
-  public @Nullable StepResult unwindHandler(long handlerId, Failure failure, ScriptHost host) {
-    restoreHandlers(host);
-    Handler handler = findAnyHandler(handlerId);
-    return handler == null
-        ? null
-        : runOrDeferInput(handler, new StepInput.Cancel(failure, null), host);
+  public void cancelNextSleep(long handlerId) {
+    setCancellationPending(requireNonNull(findHandler(handlerId)), true);
+  }
+
+  private void setCancellationPending(Handler handler, boolean isPending) {
+    handler.isCancellationPending = isPending;
+    appendEntry(new LogEntry.Cancellation(handler.id, isPending));
+  }
+
+  /** Follows a saved step, from whose {@code firstIndex} on the operations are new. */
+  private void rejectNewSleeps(Handler handler, int firstIndex) {
+    var operations = requireNonNull(handler.continuation).operations;
+    for (int index = firstIndex; index < operations.size(); index++) {
+      Continuation.Operation operation = operations.get(index);
+      if (operation != null && operation.isSleep()) {
+        deferInput(handler, new StepInput.Reject(index, CANCELLATION));
+        if (handler.isCancellationPending) {
+          setCancellationPending(handler, false);
+        }
+      }
+    }
   }
 
   private @Nullable Handler findWaitingHandler(
@@ -562,10 +534,15 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
     if (stopReason != null) {
       return PlanResult.createFailed(stopReason);
     }
+    var operation = requireNonNull(handler.continuation).findOperation(operationIndex);
+    if (input instanceof StepInput.Plan
+        && requireNonNull(operation).kind == Continuation.Operation.Kind.ATOMIC) {
+      return new PlanResult(NO_LEGS, null, false);
+    }
     Step step = runStep(handler, input, host);
     if (!step.aborted) {
       commitStep(step, host);
-    } else if (!deferReplacement(step)) {
+    } else {
       // The handler ends, and replies, when the worker rejects the exchange.
       handler.stop(requireNonNull(step.failure));
       appendEntry(new LogEntry.Stop(handlerId, step.failure));
@@ -583,7 +560,7 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
   }
 
   private Step runStep(Handler handler, StepInput input, ScriptHost host) {
-    Step step = new Step(this, getTree(), handler, input, new HostAccess(host));
+    Step step = Step.create(this, getTree(), handler, input, new HostAccess(host));
     if (viewRecording != null) {
       viewRecording.markRun();
       step.hostAccess.viewRecording = viewRecording;
@@ -635,6 +612,9 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
               step.changes);
       countStep(handler, entry);
       appendEntry(step.continuation, entry);
+      if (handler.isCancellationPending) {
+        rejectNewSleeps(handler, step.firstOperationIndex);
+      }
     }
     if (!step.undone) {
       step.hostAccess.applyEffects();
@@ -649,22 +629,33 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
         step.failure,
         step.isHandlerFinished(),
         step.limitExceeded,
-        step.unhandledFailure);
+        step.unhandledFailure,
+        null,
+        step.hasKeptChanges());
   }
 
   @Override
-  public @Nullable StepResult cancelHandler(long handlerId, Failure failure) {
+  public @Nullable StepResult terminateHandler(long handlerId, Failure failure) {
     Handler handler = findAnyHandler(handlerId);
-    return handler == null ? null : finishHandler(handler, handler.hasReplied ? null : failure);
+    return handler == null ? null : endHandler(handler, failure, null, false);
   }
 
-  private StepResult finishHandler(Handler handler, @Nullable Failure failure) {
+  /** Ends {@code handler} without running script code. {@code input} is what it was to receive. */
+  private StepResult endHandler(
+      Handler handler, Failure cause, @Nullable StepInput input, boolean limitExceeded) {
     removeHandler(handler);
-    Failure rejections =
+    return new StepResult(
+        handler.id,
+        handler.attachment,
+        null,
+        handler.hasReplied ? null : cause,
+        true,
+        limitExceeded,
         handler.rejectionMessages.isEmpty()
             ? null
-            : Failure.createScriptError(handler.rejectionMessages);
-    return new StepResult(handler.id, handler.attachment, null, failure, true, false, rejections);
+            : Failure.createScriptError(handler.rejectionMessages),
+        TerminationReport.createTermination(handler, cause, input),
+        false);
   }
 
   private void removeHandler(Handler handler) {

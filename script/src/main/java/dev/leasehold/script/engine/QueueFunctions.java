@@ -55,7 +55,8 @@ final class QueueFunctions {
         host -> host.callService(step.handler.id, index, call));
     step.hostAccess.countSleep();
     step.hostAccess.addQueueName(RuntimeTypes.SERVICE.name() + "/" + service);
-    return ContextObject.addOperation(step, null);
+    return step.continuation.addCall(Continuation.Operation.Kind.SERVICE_CALL, service, method)
+        .promise;
   }
 
   private static Object publishEntry(Step step, NativeFunction.Arguments arguments) {

@@ -43,10 +43,7 @@ final class RuntimeFunctions {
     realm.defineFunction(
         natives,
         "random",
-        _ ->
-            isInStep.getAsBoolean()
-                ? steps.get().getSamples().getNextRandom()
-                : loadRandom.nextDouble());
+        _ -> isInStep.getAsBoolean() ? steps.get().generateRandom() : loadRandom.nextDouble());
     realm.defineFunction(
         natives,
         "getSixRandomBytes",
@@ -57,8 +54,11 @@ final class RuntimeFunctions {
                     : loadRandom.nextLong() >>> 16));
     realm.defineFunction(
         natives,
-        "copyDetails",
+        "recordRefusal",
         arguments -> {
+          if (isInStep.getAsBoolean()) {
+            steps.get().recordRefusal();
+          }
           if (Values.isAbsent(arguments.get(0))) {
             return Values.UNDEFINED;
           }
@@ -96,10 +96,9 @@ final class RuntimeFunctions {
 
   /** Returns 48 bits. Unlike those of {@code Math.random}, they do not follow from a seed. */
   private static long observeSecureBits(Step step) {
-    return step.getSamples()
-        .observeSecureBits(
-            host ->
-                (step.release.isDeterministic() ? host.nextRandomSeed() : SECURE_RANDOM.nextLong())
-                    >>> 16);
+    return step.hostAccess.observeSample(
+        host ->
+            (step.release.isDeterministic() ? host.nextRandomSeed() : SECURE_RANDOM.nextLong())
+                >>> 16);
   }
 }

@@ -1,7 +1,6 @@
 package dev.leasehold.script.graal;
 
 import com.oracle.truffle.js.runtime.builtins.JSPromiseObject;
-import com.oracle.truffle.js.runtime.objects.AsyncContext;
 import com.oracle.truffle.js.runtime.objects.JSObject;
 import com.oracle.truffle.js.runtime.objects.Undefined;
 import org.jspecify.annotations.Nullable;
@@ -28,17 +27,10 @@ public final class AsyncCall {
   private Object outcome = Undefined.instance;
   private boolean isFulfilled;
 
-  /** The context of the latest {@code await}. See {@link CleanupTracker#beginJob}. */
-  AsyncContext context = AsyncContext.empty();
-
-  /** The cleanup that the caller belongs to, until the call first suspends. */
-  private @Nullable Cleanup callerCleanup;
-
   AsyncCall(Promises promises, FunctionCode code, Object function) {
     this.promises = promises;
     this.code = code;
     this.function = function;
-    callerCleanup = promises.realm.cleanups.getRunningCleanup();
   }
 
   /**
@@ -48,8 +40,7 @@ public final class AsyncCall {
     // No call may follow awaitValue: after a stack overflow there, the function would both run its
     // catch block and be resumed.
     JSPromiseObject result = getPromise();
-    promises.awaitValue(value, this, callerCleanup);
-    callerCleanup = null;
+    promises.awaitValue(value, this);
     awaitIndex = index;
     locals = savedLocals;
     return result;

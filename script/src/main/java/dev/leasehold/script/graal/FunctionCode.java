@@ -104,7 +104,7 @@ public abstract class FunctionCode {
         JSArguments.RUNTIME_ARGUMENT_COUNT);
   }
 
-  final JSFunctionObject createFunction(Realm realm, String name, int length) {
+  public final JSFunctionObject createFunction(Realm realm, String name, int length) {
     JavaScriptRootNode root =
         new JavaScriptRootNode(realm.context.getLanguage()) {
           @Override

@@ -5,7 +5,6 @@ import com.oracle.truffle.api.frame.MaterializedFrame;
 import com.oracle.truffle.api.object.Property;
 import com.oracle.truffle.api.strings.TruffleString;
 import com.oracle.truffle.js.runtime.BigInt;
-import com.oracle.truffle.js.runtime.JSErrorType;
 import com.oracle.truffle.js.runtime.Symbol;
 import com.oracle.truffle.js.runtime.builtins.JSArrayBufferObject;
 import com.oracle.truffle.js.runtime.builtins.JSDateObject;
@@ -17,7 +16,6 @@ import com.oracle.truffle.js.runtime.builtins.JSPromiseObject;
 import com.oracle.truffle.js.runtime.builtins.JSProxyObject;
 import com.oracle.truffle.js.runtime.builtins.JSTypedArrayObject;
 import com.oracle.truffle.js.runtime.objects.JSDynamicObject;
-import com.oracle.truffle.js.runtime.objects.JSNonProxyObject;
 import com.oracle.truffle.js.runtime.objects.JSObject;
 import com.oracle.truffle.js.runtime.objects.Null;
 import com.oracle.truffle.js.runtime.objects.PropertyDescriptor;
@@ -50,7 +48,7 @@ public final class LocalsChecksum {
    * Checksums of different versions are not compared. Increase it with a change to this class, to
    * the compiler's local variables or to the version of GraalJS.
    */
-  public static final int VERSION = 3;
+  public static final int VERSION = 4;
 
   /** Bounds the time of one checksum, which the turn's CPU limit does not cover. */
   private static final int MAX_VALUE_COUNT = 1_000_000;
@@ -95,7 +93,7 @@ public final class LocalsChecksum {
    *
    * @throws InvalidValueException if too many values are reachable from {@code roots}
    */
-  public int computeChecksum(List<Object> roots, boolean includesErrors) {
+  public int computeChecksum(List<Object> roots) {
     Set<Object> visited = References.createIdentitySet();
     ArrayDeque<Object> queue = new ArrayDeque<>();
     queue.add(roots.toArray());
@@ -115,24 +113,12 @@ public final class LocalsChecksum {
       }
       for (Object value : values) {
         checksum = 31 * checksum + hashValue(value);
-        if (value != null
-            && (includesErrors || !isError(value))
-            && isLocalContainer(value)
-            && visited.add(value)) {
+        if (value != null && isLocalContainer(value) && visited.add(value)) {
           queue.add(value);
         }
       }
     }
     return checksum;
-  }
-
-  private boolean isError(Object value) {
-    Object current = value;
-    while (current instanceof JSNonProxyObject object
-        && current != realm.jsRealm.getErrorPrototype(JSErrorType.Error)) {
-      current = object.getPrototypeOf();
-    }
-    return current instanceof JSNonProxyObject;
   }
 
   private boolean isLocalContainer(Object value) {

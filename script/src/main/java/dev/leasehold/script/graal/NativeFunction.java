@@ -1,11 +1,5 @@
 package dev.leasehold.script.graal;
 
-import com.oracle.truffle.api.exception.AbstractTruffleException;
-import com.oracle.truffle.api.strings.TruffleString;
-import com.oracle.truffle.js.runtime.Strings;
-import com.oracle.truffle.js.runtime.builtins.JSProxyObject;
-import com.oracle.truffle.js.runtime.objects.JSObject;
-import com.oracle.truffle.js.runtime.objects.JSOrdinaryObject;
 import com.oracle.truffle.js.runtime.objects.Undefined;
 import org.jspecify.annotations.Nullable;
 
@@ -48,8 +42,6 @@ public final class NativeFunction extends FunctionCode {
     }
   }
 
-  private static final TruffleString ASSUMED_RESULT_MARKER = Strings.constant("isAssumedResult");
-
   private final Body body;
 
   NativeFunction(Body body) {
@@ -64,23 +56,6 @@ public final class NativeFunction extends FunctionCode {
       @Nullable Object second,
       @Nullable Object third,
       Object @Nullable [] others) {
-    try {
-      return body.call(new Arguments(thisValue, first, second, third, others));
-    } catch (AbstractTruffleException error) {
-      // The real value may be valid, so the call's result is unknown too.
-      for (Object argument : collectArguments(0, first, second, third, others)) {
-        if (isAssumedResult(argument) && ScriptErrors.getThrownValue(error) != null) {
-          return argument;
-        }
-      }
-      throw error;
-    }
-  }
-
-  /** See {@code createAssumedResult} in runtime.js. */
-  public static boolean isAssumedResult(Object value) {
-    return value instanceof JSProxyObject proxy
-        && proxy.getProxyHandler() instanceof JSOrdinaryObject handler
-        && JSObject.hasOwnProperty(handler, ASSUMED_RESULT_MARKER);
+    return body.call(new Arguments(thisValue, first, second, third, others));
   }
 }

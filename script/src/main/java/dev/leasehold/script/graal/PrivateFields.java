@@ -4,10 +4,10 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 
 /** Access to the fields of GraalJS and Truffle that have no accessor. */
-final class PrivateFields {
+public final class PrivateFields {
   private PrivateFields() {}
 
-  static VarHandle findField(Class<?> owner, String name) {
+  public static VarHandle findField(Class<?> owner, String name) {
     try {
       return MethodHandles.privateLookupIn(owner, MethodHandles.lookup())
           .unreflectVarHandle(owner.getDeclaredField(name));

@@ -2,15 +2,10 @@ package dev.leasehold.script.graal;
 
 import static dev.leasehold.script.Prefetch.loadHeader;
 
-import com.oracle.truffle.api.CallTarget;
 import com.oracle.truffle.api.object.HiddenKey;
 import com.oracle.truffle.api.object.Shape;
 import com.oracle.truffle.js.nodes.access.PropertyGetNode;
-import com.oracle.truffle.js.nodes.control.AbstractAwaitNode;
-import com.oracle.truffle.js.nodes.control.AwaitResumeNode;
 import com.oracle.truffle.js.nodes.promise.CreateResolvingFunctionNode;
-import com.oracle.truffle.js.nodes.promise.PerformPromiseAllNode;
-import com.oracle.truffle.js.nodes.promise.PerformPromiseAnyNode;
 import com.oracle.truffle.js.nodes.promise.PromiseReactionJobNode;
 import com.oracle.truffle.js.nodes.promise.PromiseResolveNode;
 import com.oracle.truffle.js.runtime.JSAgent;
@@ -29,11 +24,11 @@ import com.oracle.truffle.js.runtime.objects.PromiseReactionRecord;
 import com.oracle.truffle.js.runtime.objects.Undefined;
 import com.oracle.truffle.js.runtime.util.SimpleArrayList;
 import dev.leasehold.script.Prefetch;
+import dev.leasehold.script.legacy.JobFilter;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Creates and settles promises, runs their jobs, and tracks the rejections of the current step. */
@@ -43,27 +38,16 @@ public final class Promises {
       PrivateFields.findField(JSPromiseObject.class, "promiseFulfillReactions");
   private static final VarHandle REJECT_REACTIONS =
       PrivateFields.findField(JSPromiseObject.class, "promiseRejectReactions");
-  private static final HiddenKey ASYNC_TARGET = findAwaitKey("ASYNC_TARGET");
-  private static final HiddenKey ASYNC_CONTEXT = findAwaitKey("ASYNC_CONTEXT");
-  private static final HiddenKey ASYNC_GENERATOR = findAwaitKey("ASYNC_GENERATOR");
 
-  private static final HiddenKey RESOLVED_PROMISE =
-      findKey(CreateResolvingFunctionNode.class, "PROMISE_KEY");
-  private static final HiddenKey ALL_ELEMENT =
-      findKey(PerformPromiseAllNode.class, "RESOLVE_ELEMENT_ARGS_KEY");
-  private static final HiddenKey ANY_ELEMENT =
-      findKey(PerformPromiseAnyNode.class, "REJECT_ELEMENT_ARGS_KEY");
-
-  /** The error of a branch whose {@code Promise.all} or {@code Promise.race} had settled. */
-  public record DiscardedError(Object value, Object combinedPromise) {}
-
-  final Realm realm;
+  private final Realm realm;
   private final Shape promiseShape;
   private final JSDynamicObject promisePrototype;
   private final PromiseReactionJobNode jobFactory;
   private final PromiseResolveNode promiseConverter;
   private final CreateResolvingFunctionNode resolverFactory;
-  private final AwaitResumeNode awaitRejecter;
+
+  /** Null unless the realm has {@link Realm#cleanups}. */
+  private final @Nullable JobFilter jobFilter;
 
   private final PropertyGetNode reactionReader;
   private final PropertyGetNode argumentReader;
@@ -75,13 +59,6 @@ public final class Promises {
   private final Deque<Object> jobs;
 
   private final List<JSPromiseObject> rejections = new ArrayList<>();
-  private final List<DiscardedError> discardedErrors = new ArrayList<>();
-
-  /**
-   * The promises that this step has settled with another one's outcome, and the errors that {@code
-   * Promise.allSettled} or {@code Promise.any} has collected in it.
-   */
-  private final List<Object> forwardedValues = new ArrayList<>();
 
   public Promises(Realm realm) {
     this.realm = realm;
@@ -102,14 +79,13 @@ public final class Promises {
             PrivateFields.findField(JSAgent.class, "promiseJobsQueue")
                 .get(realm.jsRealm.getAgent());
     jobs = queue;
-    realm.cleanups.jobs = queue;
-    awaitRejecter = realm.adoptNode(AwaitResumeNode.create(true));
+    jobFilter = realm.cleanups == null ? null : realm.cleanups.instrumentPromises(queue);
     realm.context.setPromiseRejectionTracker(
         realm.jsRealm.getAgent(),
         new PromiseRejectionTracker() {
           @Override
           public void promiseRejected(JSDynamicObject promise, Object value) {
-            addRejection(promise);
+            rejections.add((JSPromiseObject) promise);
           }
 
           @Override
@@ -124,35 +100,14 @@ public final class Promises {
   }
 
   private static PropertyGetNode createJobFieldReader(Realm realm, String keyName) {
-    HiddenKey key = findKey(PromiseReactionJobNode.class, keyName);
+    HiddenKey key =
+        (HiddenKey) PrivateFields.findField(PromiseReactionJobNode.class, keyName).get();
     return realm.adoptNode(PropertyGetNode.createGetHidden(key, realm.context));
-  }
-
-  private static HiddenKey findAwaitKey(String name) {
-    return findKey(AbstractAwaitNode.class, name);
-  }
-
-  private static HiddenKey findKey(Class<?> owner, String name) {
-    return (HiddenKey) PrivateFields.findField(owner, name).get();
-  }
-
-  /**
-   * Returns whether {@code Promise.allSettled} or {@code Promise.any} has made {@code callback}.
-   */
-  static boolean collectsRejection(Object callback) {
-    return callback instanceof JSObject function
-        && (function.getShape().hasProperty(ALL_ELEMENT)
-            || function.getShape().hasProperty(ANY_ELEMENT));
   }
 
   /** Returns null unless {@code value} is a rejected promise. Does not mark it as handled. */
   public static @Nullable Object findRejectionReason(@Nullable Object value) {
     return value != null && isRejected(value) ? ((JSPromiseObject) value).getPromiseResult() : null;
-  }
-
-  private void addRejection(Object promise) {
-    rejections.add((JSPromiseObject) promise);
-    realm.cleanups.recordRejection(promise);
   }
 
   public static boolean isPromise(Object value) {
@@ -210,7 +165,7 @@ public final class Promises {
 
   public void reject(Object promise, Object reason) {
     if (!isHandled(promise)) {
-      addRejection(promise);
+      rejections.add((JSPromiseObject) promise);
     }
     settlePromise((JSPromiseObject) promise, false, reason);
   }
@@ -236,18 +191,14 @@ public final class Promises {
     return false;
   }
 
-  /**
-   * Makes {@code call} resume when {@code value} has settled, and returns to {@code callerCleanup}.
-   */
-  void awaitValue(Object value, AsyncCall call, @Nullable Cleanup callerCleanup) {
+  /** Makes {@code call} resume when {@code value} has settled. */
+  void awaitValue(Object value, AsyncCall call) {
     JSPromiseObject promise =
         (value instanceof JSPromiseObject plain && plain.getShape().equals(promiseShape))
             ? plain
             : (JSPromiseObject)
                 promiseConverter.execute(realm.jsRealm.getPromiseConstructor(), value);
     promise.setIsHandled(true);
-    call.context = realm.jsRealm.getAgent().getAsyncContextMapping();
-    realm.cleanups.setRunningCleanup(callerCleanup);
     if (JSPromise.isPending(promise)) {
       JobCallback callback = new JobCallback(call, AsyncContext.empty());
       promise
@@ -328,108 +279,16 @@ public final class Promises {
   public void runJobs() {
     for (Object job = jobs.pollLast(); job != null; job = jobs.pollLast()) {
       AsyncCall call = job instanceof AsyncCall direct ? direct : unwrapJob(job);
-      int discardedCount = discardedErrors.size();
-      realm.cleanups.resumeContext(call != null ? call.context : recordReaction(job));
-      if (realm.cleanups.getTrace() != null && !beginTracedJob(job, call)) {
-        continue;
-      } else if (discardedErrors.size() > discardedCount) {
-        realm.cleanups.recordRejection(discardedErrors.getLast());
-      }
       if (call != null) {
         // As in the interpreter, a resumption does not count as a call.
         realm.leaveCall();
         call.resume();
         realm.enterCall();
-      } else {
+      } else if (jobFilter == null
+          || jobFilter.admitJob(reactionReader.getValue(job), argumentReader.getValue(job))) {
         JSFunction.call(JSArguments.createZeroArg(Undefined.instance, job));
       }
     }
-    realm.cleanups.setRunningCleanup(null);
-  }
-
-  /** Notes what {@code job} forwards to another promise. Returns the context of its reaction. */
-  private AsyncContext recordReaction(Object job) {
-    if (!(reactionReader.getValue(job) instanceof PromiseReactionRecord reaction)
-        || reaction.getHandler() == null) {
-      return AsyncContext.empty();
-    }
-    if (reaction.getHandler().callback() instanceof JSObject callback) {
-      Object target = JSDynamicObject.getOrNull(callback, RESOLVED_PROMISE);
-      if (target != null && isPending(target)) {
-        forwardedValues.add(target);
-      } else if (target != null && !reaction.isFulfill()) {
-        discardedErrors.add(new DiscardedError(argumentReader.getValue(job), target));
-      } else if (!reaction.isFulfill() && collectsRejection(callback)) {
-        forwardedValues.add(argumentReader.getValue(job));
-      }
-    }
-    return reaction.getHandler().asyncContextSnapshot();
-  }
-
-  /**
-   * Lists the errors that no script code receives because an earlier step has settled their
-   * combined promise. The step's trace knows each as it knows a rejected promise.
-   */
-  public List<DiscardedError> listDiscardedErrors() {
-    if (discardedErrors.isEmpty()) {
-      return List.of();
-    }
-    Set<Object> received = References.createIdentitySet();
-    received.addAll(forwardedValues);
-    received.addAll(realm.cleanups.listHandledErrors());
-    return discardedErrors.stream()
-        .filter(
-            error -> !received.contains(error.value) && !received.contains(error.combinedPromise))
-        .toList();
-  }
-
-  /** Lists the other errors of this step for a combined promise that {@code error} has rejected. */
-  @SuppressWarnings("ReferenceEquality") // Script values have identity.
-  public List<DiscardedError> listSiblingErrors(Object error) {
-    return discardedErrors.stream()
-        .filter(sibling -> findRejectionReason(sibling.combinedPromise) == error)
-        .toList();
-  }
-
-  /** Returns false if unwinding has replaced {@code job} with a rejection. */
-  private boolean beginTracedJob(Object job, @Nullable AsyncCall call) {
-    if (call != null) {
-      Object error = realm.cleanups.beginJob(call.context);
-      if (error != null) {
-        call.setOutcome(false, error);
-      }
-      return true;
-    }
-    if (!(reactionReader.getValue(job) instanceof PromiseReactionRecord reaction)
-        || reaction.getHandler() == null) {
-      realm.cleanups.beginJob(AsyncContext.empty());
-      return true;
-    }
-    Object error = realm.cleanups.beginJob(reaction.getHandler().asyncContextSnapshot());
-    Object callback = reaction.getHandler().callback();
-    if (error == null) {
-      return true;
-    } else if (callback instanceof JSObject function
-        && JSDynamicObject.getOrNull(function, ASYNC_TARGET) instanceof CallTarget target) {
-      if (reaction.isFulfill() && realm.cleanups.closesIterators()) {
-        realm.cleanups.loopNodes.replacedOutcome =
-            new AsyncLoopNodes.ReplacedOutcome(argumentReader.getValue(job), error);
-      }
-      try {
-        awaitRejecter.execute(
-            target,
-            JSDynamicObject.getOrNull(function, ASYNC_CONTEXT),
-            JSDynamicObject.getOrNull(function, ASYNC_GENERATOR),
-            error);
-      } finally {
-        realm.cleanups.loopNodes.replacedOutcome = null;
-      }
-      return false;
-    } else if (reaction.isFulfill() && CleanupCallbacks.isScriptCallback(realm, callback)) {
-      Values.callFunction(reaction.getCapability().getReject(), Undefined.instance, error);
-      return false;
-    }
-    return true;
   }
 
   /** Finds the call in a job that GraalJS created, when it settled an awaited promise itself. */
@@ -453,7 +312,5 @@ public final class Promises {
   public void endStep() {
     jobs.clear();
     rejections.clear();
-    discardedErrors.clear();
-    forwardedValues.clear();
   }
 }

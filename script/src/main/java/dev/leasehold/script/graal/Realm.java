@@ -29,6 +29,7 @@ import com.oracle.truffle.js.runtime.objects.JSProperty;
 import com.oracle.truffle.js.runtime.objects.JSShape;
 import com.oracle.truffle.js.runtime.objects.PropertyProxy;
 import com.oracle.truffle.js.runtime.objects.Undefined;
+import dev.leasehold.script.legacy.CleanupTracker;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -84,11 +85,13 @@ public final class Realm implements AutoCloseable {
   public final JSRealm jsRealm;
   public final JSContext context;
   public final PlainObjects plainObjects;
-  public final CleanupTracker cleanups = new CleanupTracker(this);
   public final ReleaseSources sources;
 
   /** See {@link LegacySemantics}. */
   public final boolean isLegacy;
+
+  /** Null unless the realm is for the handlers that have a stored rerun. */
+  public final @Nullable CleanupTracker cleanups;
 
   private int remainingCallDepth;
 
@@ -147,7 +150,8 @@ public final class Realm implements AutoCloseable {
     }
   }
 
-  public Realm(ReleaseSources sources, boolean isLegacy) {
+  public Realm(ReleaseSources sources, boolean isLegacy, boolean replaysReruns) {
+    cleanups = replaysReruns ? new CleanupTracker(this) : null;
     this.sources = sources;
     this.isLegacy = isLegacy;
     plainObjects = new PlainObjects(this, sources.texts.values());
@@ -189,7 +193,6 @@ public final class Realm implements AutoCloseable {
   public void correctBuiltIns() {
     ArrayFunctions.define(this);
     PropertyWrites.define(this);
-    CleanupCallbacks.define(this);
     if (isLegacy) {
       LegacySemantics.define(this);
     } else {
@@ -347,7 +350,7 @@ public final class Realm implements AutoCloseable {
   }
 
   /** Replaces a function with {@code wrapper}, which receives the original and the arguments. */
-  void wrapFunction(
+  public void wrapFunction(
       Object owner, String name, BiFunction<Object, NativeFunction.Arguments, Object> wrapper) {
     PropertyKey key = new PropertyKey(name);
     JSFunctionObject builtIn = (JSFunctionObject) Values.getProperty(owner, key);

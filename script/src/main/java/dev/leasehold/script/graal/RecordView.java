@@ -16,7 +16,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A small state object. Its shape has one constant property per key, which forwards to the node's
@@ -133,33 +132,6 @@ public final class RecordView extends NodeView {
 
   boolean hasKeyChanges() {
     return getShape() != expectedShape;
-  }
-
-  /** Hashes the changes that {@link #flush} would move into the node. */
-  long hashKeyChanges() {
-    long hash = System.identityHashCode(getShape());
-    for (Object key : getShape().getKeyList()) {
-      hash = 31 * hash + System.identityHashCode(JSDynamicObject.getOrNull(this, key));
-    }
-    return hash;
-  }
-
-  /** Adds what {@link #flush} would move into the node. A deleted key has the value null. */
-  void addKeyChanges(Map<WriteRecorder.Location, @Nullable Object> changes) {
-    node.visitEntries(
-        (key, _, value) -> {
-          if (!getShape().hasProperty(Strings.constant(key))) {
-            changes.put(new WriteRecorder.Location(node, key), null);
-          }
-          return value;
-        });
-    for (Property property : getShape().getPropertyList()) {
-      if (property.getKey() instanceof TruffleString key && !JSProperty.isProxy(property)) {
-        changes.put(
-            new WriteRecorder.Location(node, Strings.toJavaString(key)),
-            JSDynamicObject.getOrNull(this, key));
-      }
-    }
   }
 
   @Override

@@ -187,9 +187,6 @@ public final class ScriptJson {
         writeElements(object, array.getLength());
       } else if (JSObject.get(object, Strings.TO_JSON) instanceof JSFunctionObject toJson) {
         writeValue(Values.callFunction(toJson, object));
-      } else if (NativeFunction.isAssumedResult(object)) {
-        // It stands for a JSON value, in a step that is undone.
-        super.writeValue(Constant.NULL);
       } else if (realm.isOrdinaryObject(object)) {
         writeOwnProperties(object);
       } else {

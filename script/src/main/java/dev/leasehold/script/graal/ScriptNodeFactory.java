@@ -18,7 +18,6 @@ import com.oracle.truffle.js.nodes.access.WriteElementNode;
 import com.oracle.truffle.js.nodes.access.WritePropertyNode;
 import com.oracle.truffle.js.nodes.control.EmptyNode;
 import com.oracle.truffle.js.nodes.control.SuspendNode;
-import com.oracle.truffle.js.nodes.control.TryCatchNode;
 import com.oracle.truffle.js.nodes.function.BlockScopeNode;
 import com.oracle.truffle.js.nodes.function.FunctionBodyNode;
 import com.oracle.truffle.js.runtime.JSContext;
@@ -26,7 +25,9 @@ import com.oracle.truffle.js.runtime.JSFrameUtil;
 import com.oracle.truffle.js.runtime.objects.JSObject;
 import com.oracle.truffle.js.runtime.objects.ScriptOrModule;
 import com.oracle.truffle.js.runtime.objects.Undefined;
+import dev.leasehold.script.legacy.CleanupNodes;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -61,16 +62,13 @@ class ScriptNodeFactory extends NodeFactory {
       BlockScopeNode blockScope,
       JavaScriptNode destructuring,
       JavaScriptNode condition) {
+    CleanupNodes nodes = realm.cleanups == null ? null : realm.cleanups.nodes;
     return super.createTryCatch(
         context,
-        realm.cleanups.nodes
-        .new ProtectedBlock(
-            tryBlock,
-            false,
-            CleanupNodes.containsAwait(catchBlock),
-            CleanupNodes.alwaysThrows(catchBlock),
-            false),
-        createExprBlock(new StopCheck(), realm.cleanups.nodes.new CleanupBlock(catchBlock, false)),
+        nodes == null ? tryBlock : nodes.wrapTryBlock(tryBlock, catchBlock, false),
+        createExprBlock(
+            new StopCheck(),
+            nodes == null ? catchBlock : nodes.wrapCleanupBlock(catchBlock, false)),
         writeErrorVariable,
         blockScope,
         destructuring,
@@ -80,19 +78,13 @@ class ScriptNodeFactory extends NodeFactory {
   @Override
   public JavaScriptNode createTryFinally(JavaScriptNode tryBlock, JavaScriptNode finallyBlock) {
     // Loops and patterns have finally blocks of their own, which are not in the source.
-    if (!finallyBlock.hasSourceSection()) {
+    if (realm.cleanups == null || !finallyBlock.hasSourceSection()) {
       return super.createTryFinally(tryBlock, createExprBlock(new StopCheck(), finallyBlock));
     }
     CleanupNodes nodes = realm.cleanups.nodes;
     return super.createTryFinally(
-        nodes
-        .new ProtectedBlock(
-            tryBlock,
-            true,
-            CleanupNodes.containsAwait(finallyBlock),
-            false,
-            tryBlock instanceof TryCatchNode),
-        createExprBlock(new StopCheck(), nodes.new CleanupBlock(finallyBlock, true)));
+        nodes.wrapTryBlock(tryBlock, finallyBlock, true),
+        createExprBlock(new StopCheck(), nodes.wrapCleanupBlock(finallyBlock, true)));
   }
 
   @Override
@@ -103,14 +95,13 @@ class ScriptNodeFactory extends NodeFactory {
       JavaScriptNode iterator,
       JSReadFrameSlotNode asyncContext,
       JSReadFrameSlotNode asyncResult) {
-    AsyncLoopNodes nodes = realm.cleanups.loopNodes;
-    Object nodeId = new Object();
-    JavaScriptNode body = nodes.new LoopBody(loop, nodeId);
-    return nodes
-    .new ClosingScope(
-        super.createAsyncIteratorCloseWrapper(
-            context, stateSlot, body, iterator, asyncContext, asyncResult),
-        nodeId);
+    UnaryOperator<JavaScriptNode> addClosing =
+        body ->
+            super.createAsyncIteratorCloseWrapper(
+                context, stateSlot, body, iterator, asyncContext, asyncResult);
+    return realm.cleanups == null
+        ? addClosing.apply(loop)
+        : realm.cleanups.loopNodes.wrapLoopBody(loop, addClosing);
   }
 
   @Override
@@ -120,10 +111,9 @@ class ScriptNodeFactory extends NodeFactory {
       JavaScriptNode iterator,
       JSReadFrameSlotNode asyncContext,
       JSReadFrameSlotNode asyncResult) {
-    AsyncLoopNodes nodes = realm.cleanups.loopNodes;
-    return nodes
-    .new NextResult(
-        super.createAsyncIteratorNext(context, stateSlot, iterator, asyncContext, asyncResult));
+    JavaScriptNode next =
+        super.createAsyncIteratorNext(context, stateSlot, iterator, asyncContext, asyncResult);
+    return realm.cleanups == null ? next : realm.cleanups.loopNodes.wrapNextResult(next);
   }
 
   @Override

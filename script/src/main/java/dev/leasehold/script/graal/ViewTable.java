@@ -13,9 +13,7 @@ import dev.leasehold.script.state.Node;
 import dev.leasehold.script.state.SortedMapNode;
 import dev.leasehold.script.state.Transaction;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,15 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class ViewTable {
   private static final NodeView[] NO_VIEWS = {};
 
-  /** Keeps the cost of {@link #computeChangeStamp} in one step from being quadratic. */
-  private static final int MAX_SCANNED_VIEW_COUNT = 200_000;
-
   final ViewFactory factory;
   private NodeView[] views = NO_VIEWS;
   private int viewCount;
-  private int writeCount;
-  private int scannedViewCount;
-  private int peekedViewCount;
   private @Nullable Transaction transaction;
   private @Nullable String readOnlyScope;
   private AdoptedObject.@Nullable Lookup latestLookup;
@@ -49,9 +41,6 @@ public final class ViewTable {
   public void beginStep(Transaction stepTransaction, @Nullable String scope) {
     transaction = stepTransaction;
     readOnlyScope = scope;
-    writeCount = 0;
-    scannedViewCount = 0;
-    peekedViewCount = 0;
     for (int index = 0; index < viewCount; index++) {
       views[index].node.viewIndex = index;
       views[index].refresh();
@@ -70,80 +59,20 @@ public final class ViewTable {
     }
   }
 
-  /**
-   * Returns 0 until the step writes, and then a value that differs if it may have written again.
-   */
-  public long computeChangeStamp() {
-    if (isScanLimitExceeded()) {
-      return ++writeCount;
-    }
-    return scanChanges();
-  }
-
-  /**
-   * Like {@link #computeChangeStamp}, but with a scan limit of its own, past which it ignores added
-   * keys. Calling it therefore changes nothing that a replay must repeat.
-   */
-  public long peekChangeStamp() {
-    int savedCount = scannedViewCount;
-    scannedViewCount = peekedViewCount;
-    try {
-      return isScanLimitExceeded() ? writeCount : scanChanges();
-    } finally {
-      peekedViewCount = scannedViewCount;
-      scannedViewCount = savedCount;
-    }
-  }
-
-  private long scanChanges() {
-    scannedViewCount += viewCount;
+  /** Returns whether the step has written to the saved state so far. */
+  public boolean hasWrites() {
     applyPendingWrite();
-    long stamp = writeCount;
     for (int index = 0; index < viewCount; index++) {
-      if (views[index] instanceof RecordView view && view.hasKeyChanges()) {
-        stamp += view.hashKeyChanges();
-        scannedViewCount += view.getShape().getPropertyCount();
+      if (views[index] instanceof RecordView view && view.hasKeyChanges() && view.node.isSaved()) {
+        return true;
       }
     }
-    return stamp;
-  }
-
-  /** Counts a write that passes no view in {@link #computeChangeStamp}. */
-  public void countWrite() {
-    writeCount++;
-  }
-
-  /** Lists the changes that have not reached the nodes yet. */
-  Map<WriteRecorder.Location, @Nullable Object> listKeyChanges() {
-    applyPendingWrite();
-    scannedViewCount += viewCount;
-    return peekKeyChanges();
-  }
-
-  /** Like {@link #listKeyChanges}, but does not count toward {@link #isScanLimitExceeded}. */
-  public Map<WriteRecorder.Location, @Nullable Object> peekKeyChanges() {
-    applyPendingWrite();
-    Map<WriteRecorder.Location, @Nullable Object> changes = new LinkedHashMap<>();
-    for (int index = 0; index < viewCount; index++) {
-      if (views[index] instanceof RecordView view && view.hasKeyChanges()) {
-        view.addKeyChanges(changes);
-      }
-    }
-    return changes;
-  }
-
-  /** Returns whether further scans of all views would make the step's cost quadratic. */
-  public boolean isScanLimitExceeded() {
-    return scannedViewCount > MAX_SCANNED_VIEW_COUNT + 16L * viewCount;
+    return requireNonNull(transaction).hasWrites();
   }
 
   /** Lists every node that the handler can refer to. */
   public List<Node> listNodes() {
     return Arrays.stream(views, 0, viewCount).map(view -> view.node).toList();
-  }
-
-  public int size() {
-    return viewCount;
   }
 
   /** See {@link Prefetch}. */
@@ -236,10 +165,6 @@ public final class ViewTable {
           new InvalidValueException("is read-only in " + readOnlyScope)
               .prependPath(node.findPath())
               .getMessage());
-    }
-    NodeView view = node.isSaved() ? null : findView(node);
-    if (view == null || !view.isLocal()) {
-      writeCount++;
     }
     return requireNonNull(transaction);
   }

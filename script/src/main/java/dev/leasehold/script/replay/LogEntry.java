@@ -35,9 +35,12 @@ public sealed interface LogEntry {
       implements LogEntry {}
 
   /**
-   * Sets the inputs of the handler's next steps, which need a replay. Each step takes the first.
+   * Sets the inputs of the handler's next steps, which precede other turns. Each takes the first.
    */
   record Deferral(long handlerId, List<StepInput> inputs) implements LogEntry {}
+
+  /** Sets whether the handler's next sleep is rejected, because an operator has cancelled it. */
+  record Cancellation(long handlerId, boolean isPending) implements LogEntry {}
 
   record Finish(long handlerId) implements LogEntry {}
 

@@ -7,10 +7,10 @@ import dev.leasehold.protocol.codec.DecodingException;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.script.HandlerKind;
 import dev.leasehold.script.Invocation;
+import dev.leasehold.script.legacy.LegacyInputCodec;
+import dev.leasehold.script.legacy.StoredRerun;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,12 +21,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LogEntryCodec {
   private static final Codec<Failure> FAILURE_CODEC = Codec.of(Failure.class);
-  private static final Codec<RunHistory> HISTORY_CODEC = Codec.of(RunHistory.class);
-  private static final Codec<StepInput.SkippedTry> SKIPPED_TRY_CODEC =
-      Codec.of(StepInput.SkippedTry.class);
-  private static final Codec<ChangeSummary> SUMMARY_CODEC = Codec.of(ChangeSummary.class);
-  private static final Codec<StepInput.Cancel.Stage> STAGE_CODEC =
-      Codec.of(StepInput.Cancel.Stage.class);
   private static final HandlerKind[] HANDLER_KINDS = HandlerKind.values();
 
   private static final int CHANGE = 0;
@@ -38,18 +32,16 @@ public final class LogEntryCodec {
   private static final int SUSPENSION = 6;
   private static final int DEFERRAL = 7;
   private static final int USED_HANDLER_ID = 8;
+  private static final int CANCELLATION = 9;
 
   private static final int START = 0;
   private static final int RESOLVE = 1;
   private static final int REJECT = 2;
   private static final int PLAN = 3;
   private static final int COMMIT = 4;
-  private static final int FORMAT_3_RERUN = 5;
-  private static final int FORMAT_3_CANCEL = 6;
-  private static final int FORMAT_3_CONTINUED_RERUN = 7;
-  private static final int RERUN = 8;
-  private static final int CONTINUED_RERUN = 9;
-  private static final int CANCEL = 10;
+
+  /** The types in between are those of {@link LegacyInputCodec}. */
+  private static final int TERMINATE = 11;
 
   private static final int NUMERIC = 0;
   private static final int IDS = 1;
@@ -80,6 +72,9 @@ public final class LogEntryCodec {
       writeHeader(output, DEFERRAL, deferral.handlerId());
       output.writeInt(deferral.inputs().size());
       deferral.inputs().forEach(input -> writeInput(output, input));
+    } else if (entry instanceof LogEntry.Cancellation cancellation) {
+      writeHeader(output, CANCELLATION, cancellation.handlerId());
+      output.writeBoolean(cancellation.isPending());
     } else if (entry instanceof LogEntry.Stop stop) {
       writeHeader(output, STOP, stop.handlerId());
       FAILURE_CODEC.write(output, stop.failure());
@@ -114,6 +109,7 @@ public final class LogEntryCodec {
           new LogEntry.Deferral(
               input.readLong(),
               Stream.generate(() -> readInput(input)).limit(input.readLength()).toList());
+      case CANCELLATION -> new LogEntry.Cancellation(input.readLong(), input.readBoolean());
       case STOP -> new LogEntry.Stop(input.readLong(), FAILURE_CODEC.read(input));
       default -> throw new DecodingException("Unknown log entry type " + type);
     };
@@ -177,22 +173,16 @@ public final class LogEntryCodec {
     } else if (input instanceof StepInput.Reject reject) {
       writeHeader(output, REJECT, reject.operationIndex());
       FAILURE_CODEC.write(output, reject.failure());
-    } else if (input instanceof StepInput.Rerun rerun) {
-      writeRerun(output, rerun);
-    } else if (input instanceof StepInput.Cancel cancel) {
-      output.writeByte(CANCEL);
-      FAILURE_CODEC.write(output, cancel.failure());
-      writeFirstRun(output, cancel.firstRun());
-      output.writeBoolean(cancel.summary() != null);
-      if (cancel.summary() != null) {
-        SUMMARY_CODEC.write(output, cancel.summary());
+    } else if (input instanceof StepInput.Rerun(StoredRerun rerun)) {
+      output.writeByte(rerun.type());
+      output.writeRaw(rerun.encoded(), 0, rerun.encoded().length);
+    } else if (input instanceof StepInput.Terminate termination) {
+      output.writeByte(TERMINATE);
+      FAILURE_CODEC.write(output, termination.failure());
+      output.writeBoolean(termination.response() != null);
+      if (termination.response() != null) {
+        writeInput(output, termination.response());
       }
-      output.writeBoolean(cancel.response() != null);
-      if (cancel.response() != null) {
-        writeInput(output, cancel.response());
-      }
-      STAGE_CODEC.write(output, cancel.stage());
-      HISTORY_CODEC.write(output, cancel.history());
     } else if (input instanceof StepInput.Plan plan) {
       writeHeader(output, PLAN, plan.operationIndex());
     } else {
@@ -200,131 +190,18 @@ public final class LogEntryCodec {
     }
   }
 
-  private static void writeRerun(ByteWriter output, StepInput.Rerun rerun) {
-    StepInput.ContinuedError error = rerun.continuedError();
-    output.writeByte(error == null ? RERUN : CONTINUED_RERUN);
-    if (error != null) {
-      output.writeInt(error.cleanupDepth());
-      output.writeString(error.value());
-    }
-    writeInput(output, rerun.input());
-    FAILURE_CODEC.write(output, rerun.failure());
-    output.writeInt(rerun.segmentIds().size());
-    rerun.segmentIds().forEach(output::writeLong);
-    output.writeInt(rerun.caughtValues().size());
-    rerun
-        .caughtValues()
-        .forEach(
-            (catchNumber, json) -> {
-              output.writeInt(catchNumber);
-              output.writeString(json);
-            });
-    output.writeInt(rerun.skippedTries().size());
-    for (var entry : rerun.skippedTries().entrySet()) {
-      output.writeInt(entry.getKey());
-      SKIPPED_TRY_CODEC.write(output, entry.getValue());
-    }
-    writeFirstRun(output, rerun.firstRun());
-    HISTORY_CODEC.write(output, rerun.history());
-  }
-
-  private static void writeFirstRun(ByteWriter output, @Nullable FirstRun firstRun) {
-    output.writeBoolean(firstRun != null);
-    if (firstRun == null) {
-      return;
-    }
-    output.writeLong(firstRun.timeMillis());
-    output.writeInt(firstRun.localsChecksum());
-    List<FirstRun.Change> changes = firstRun.changes();
-    output.writeBoolean(changes != null);
-    if (changes != null) {
-      output.writeInt(changes.size());
-      for (FirstRun.Change change : changes) {
-        output.writeInt(change.target());
-        output.writeInt(change.value());
-        output.writeDouble(change.increment());
-      }
-    }
-  }
-
-  private static @Nullable FirstRun readFirstRun(ByteReader input) {
-    if (!input.readBoolean()) {
-      return null;
-    }
-    return new FirstRun(
-        input.readLong(),
-        input.readInt(),
-        input.readBoolean()
-            ? Stream.generate(
-                    () -> new FirstRun.Change(input.readInt(), input.readInt(), input.readDouble()))
-                .limit(input.readLength())
-                .toList()
-            : null);
-  }
-
-  private static StepInput readRerun(ByteReader input, boolean isContinued, boolean isFormat3) {
-    StepInput.ContinuedError error =
-        isContinued ? new StepInput.ContinuedError(input.readInt(), input.readString()) : null;
-    StepInput original = readSimpleInput(input, input.readByte());
-    Failure failure = FAILURE_CODEC.read(input);
-    List<Long> segmentIds = Stream.generate(input::readLong).limit(input.readLength()).toList();
-    Map<Integer, String> caughtValues = new TreeMap<>();
-    for (int count = input.readLength(); count > 0; count--) {
-      caughtValues.put(input.readInt(), input.readString());
-    }
-    Map<Integer, StepInput.SkippedTry> skippedTries = new TreeMap<>();
-    for (int count = input.readLength(); count > 0; count--) {
-      skippedTries.put(
-          input.readInt(),
-          isFormat3
-              ? new StepInput.SkippedTry(input.readString(), FAILURE_CODEC.read(input), 0, false)
-              : SKIPPED_TRY_CODEC.read(input));
-    }
-    return new StepInput.Rerun(
-        original,
-        failure,
-        segmentIds,
-        caughtValues,
-        error,
-        skippedTries,
-        readFirstRun(input),
-        isFormat3 ? RunHistory.EMPTY : HISTORY_CODEC.read(input));
-  }
-
-  private static StepInput readInput(ByteReader input) {
+  public static StepInput readInput(ByteReader input) {
     int type = input.readByte();
-    return switch (type) {
-      case RERUN, CONTINUED_RERUN -> readRerun(input, type == CONTINUED_RERUN, false);
-      case FORMAT_3_RERUN, FORMAT_3_CONTINUED_RERUN ->
-          readRerun(input, type == FORMAT_3_CONTINUED_RERUN, true);
-      default -> readSimpleInput(input, type);
-    };
-  }
-
-  private static StepInput readSimpleInput(ByteReader input, int type) {
     return switch (type) {
       case START -> StepInput.START;
       case RESOLVE -> new StepInput.Resolve(input.readInt(), input.readBytes());
       case REJECT -> new StepInput.Reject(input.readInt(), FAILURE_CODEC.read(input));
       case PLAN -> new StepInput.Plan(input.readInt());
-      case CANCEL ->
-          new StepInput.Cancel(
-              FAILURE_CODEC.read(input),
-              readFirstRun(input),
-              input.readBoolean() ? SUMMARY_CODEC.read(input) : null,
-              input.readBoolean() ? readSimpleInput(input, input.readByte()) : null,
-              STAGE_CODEC.read(input),
-              HISTORY_CODEC.read(input));
-      case FORMAT_3_CANCEL ->
-          new StepInput.Cancel(
-              FAILURE_CODEC.read(input),
-              readFirstRun(input),
-              null,
-              null,
-              StepInput.Cancel.Stage.NEEDS_TURN_PROBE,
-              RunHistory.EMPTY);
+      case TERMINATE ->
+          new StepInput.Terminate(
+              FAILURE_CODEC.read(input), input.readBoolean() ? readInput(input) : null);
       case COMMIT -> new StepInput.Commit(input.readInt());
-      default -> throw new DecodingException("Unknown step input type " + type);
+      default -> LegacyInputCodec.readInput(input, type);
     };
   }
 

@@ -34,7 +34,6 @@ final class AmountScanner {
   }
 
   private void compareContainers(Node replaced, Node copy) {
-    visitor.visitCopy(replaced.id, copy.id);
     if (replaced instanceof ObjectNode original && copy instanceof ObjectNode object) {
       for (int slot = 0; slot < object.getPositionCount(); slot++) {
         String key = object.peekKeys().getKey(slot);

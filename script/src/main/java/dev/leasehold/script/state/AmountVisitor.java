@@ -6,7 +6,4 @@ import org.jspecify.annotations.Nullable;
 public interface AmountVisitor {
   /** {@code key} is null for the length of an array. */
   void visitDifference(long nodeId, @Nullable String key, double difference);
-
-  /** Precedes the differences of a new container from the one that it has replaced. */
-  default void visitCopy(long originalId, long copyId) {}
 }

@@ -91,10 +91,6 @@ public final class ArrayNode extends Node {
 
   /** Replaces an element; a null {@code value} makes a hole. */
   public void set(Transaction transaction, int index, @Nullable Object value) {
-    if (transaction.listener != null && value instanceof Number && get(index) instanceof Number) {
-      transaction.listener.onNumberWrite(this, index);
-    }
-    transaction.reportWrite(this, null, value);
     int holeDifference = (value == null ? 1 : 0) - (get(index) == null ? 1 : 0);
     if (!isSaved()) {
       elements[head + index] = value == null ? HOLE : value;
@@ -114,7 +110,6 @@ public final class ArrayNode extends Node {
 
   public void insertHoles(Transaction transaction, int index, int count) {
     Objects.checkIndex(index, size + 1);
-    transaction.reportWrite(this, null, null);
     Object[] holes = new Object[count];
     if (transaction.beginChange(this) instanceof ArrayChange change) {
       transaction.countInsertion(this, count);
@@ -132,7 +127,6 @@ public final class ArrayNode extends Node {
 
   public void remove(Transaction transaction, int index, int count) {
     Objects.checkFromIndexSize(index, count, size);
-    transaction.reportWrite(this, null, null);
     Transaction.reserveStack();
     if (transaction.beginChange(this) instanceof ArrayChange change) {
       change.recordDeletion(index, count);

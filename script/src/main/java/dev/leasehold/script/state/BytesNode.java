@@ -43,7 +43,6 @@ public final class BytesNode extends Node {
   }
 
   public void write(Transaction transaction, int offset, byte[] source) {
-    transaction.reportWrite(this, null, source);
     if (transaction.beginChange(this) instanceof BytesChange change) {
       change.originals.add(new Range(offset, read(offset, source.length)));
     }

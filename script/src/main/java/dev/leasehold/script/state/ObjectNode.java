@@ -123,7 +123,7 @@ public final class ObjectNode extends Node {
 
   /** Replaces the value in a slot that is not deleted. */
   public void setSlot(Transaction transaction, int slot, Object value) {
-    saveSlot(transaction, slot, value);
+    saveSlot(transaction, slot);
     storeValue(slot, value);
   }
 
@@ -147,7 +147,6 @@ public final class ObjectNode extends Node {
       setSlot(transaction, slot, value);
       return;
     }
-    transaction.reportWrite(this, key, value);
     transaction.beginChange(this);
     prepareKeyChange();
     slot = keys.getSlotCount();
@@ -161,27 +160,14 @@ public final class ObjectNode extends Node {
   public void delete(Transaction transaction, String key) {
     int slot = findSlot(key);
     if (slot >= 0 && values[slot] != null) {
-      saveSlot(transaction, slot, null);
+      saveSlot(transaction, slot);
       prepareKeyChange();
       values[slot] = null;
       keys.deletedCount++;
     }
   }
 
-  /** Like {@link #put}, but a key that {@code transaction} has deleted keeps its position. */
-  public void restoreEntry(Transaction transaction, String key, Object value) {
-    int slot = findSlot(key);
-    if (slot >= 0 && values[slot] == null) {
-      values[slot] = value;
-      keys.deletedCount--;
-    }
-    put(transaction, key, value);
-  }
-
-  private void saveSlot(Transaction transaction, int slot, @Nullable Object value) {
-    if (transaction.listener != null) {
-      transaction.reportWrite(this, keys.getKey(slot), value);
-    }
+  private void saveSlot(Transaction transaction, int slot) {
     if (transaction.beginChange(this) instanceof ObjectChange change) {
       change.saveSlot(slot);
     }

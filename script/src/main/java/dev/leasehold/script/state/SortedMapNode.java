@@ -92,7 +92,6 @@ public final class SortedMapNode extends Node {
    */
   public boolean put(Transaction transaction, String key, @Nullable Object value) {
     Transaction.reserveStack();
-    transaction.reportWrite(this, key, value);
     Object original = entries.get(key);
     recordEntry(key, original);
     if (transaction.beginChange(this) instanceof MapChange change

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +30,6 @@ public final class Transaction {
   private final Linker linker = new Linker();
   private int insertedCount;
   private Collection<Node> rewrittenNodes = List.of();
-  public @Nullable WriteListener listener;
 
   public Transaction(StateTree tree) {
     this.tree = tree;
@@ -51,26 +49,9 @@ public final class Transaction {
     return frameCount == 0 ? 0 : descendStack(frameCount - 1) + 1;
   }
 
-  void reportWrite(Node node, @Nullable String key, @Nullable Object value) {
-    if (listener != null) {
-      listener.onWrite(node, key, value);
-    }
-  }
-
-  /** Visits the written entries of saved nodes. The key is null for an array or byte array. */
-  public void forEachWrittenKey(BiConsumer<Node, @Nullable String> visitor) {
-    for (Change change : changes) {
-      change.forEachKey(key -> visitor.accept(change.getNode(), key));
-    }
-  }
-
-  /** Restores one saved node. Requires that the transaction is not prepared. */
-  public void undoChange(Node node) {
-    Change change = beginChange(node);
-    if (change != null) {
-      change.undo();
-      changes.set(node.changeIndex, node.createChange());
-    }
+  /** Returns whether a saved node was written, though possibly with the value that it had. */
+  public boolean hasWrites() {
+    return !changes.isEmpty();
   }
 
   /** Must precede each modification of {@code node}. Returns null if the node is not saved. */
@@ -159,7 +140,7 @@ public final class Transaction {
     return encoder.toByteArray();
   }
 
-  /** Requires that the transaction is prepared and not committed. */
+  /** Requires that the transaction is prepared and not committed. Only stored reruns need it. */
   public void visitAmounts(AmountVisitor visitor) {
     AmountScanner scanner = new AmountScanner(visitor, originalNextNodeId);
     for (int index = 0; index < changes.size(); index++) {

@@ -94,6 +94,7 @@ export function CallError(code, message, reason, details) {
 CallError.prototype = Object.create(Error.prototype, {
   constructor: { value: CallError },
   name: { value: "CallError" },
+  isAfterSuspension: { value: false },
 });
 
 export function refuse(reason, details) {
@@ -102,7 +103,7 @@ export function refuse(reason, details) {
     "reason must be a string of 1 to 256 characters",
   );
   // The details are copied now, because they may refer to state that the refusal undoes.
-  throw new CallError("refused", reason, reason, natives.copyDetails(details));
+  throw new CallError("refused", reason, reason, natives.recordRefusal(details));
 }
 
 function defineClass(constructor, prototype, members) {

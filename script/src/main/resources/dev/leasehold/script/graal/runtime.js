@@ -169,73 +169,21 @@ export const HIDDEN_PROTOTYPES = [
   async function* () {},
 ].map(Object.getPrototypeOf);
 
-export function createCallError(code, message, reason, details) {
-  return new CallError(code, message, reason ?? undefined, details);
+export function createCallError(code, message, reason, details, isAfterSuspension) {
+  const error = new CallError(code, message, reason ?? undefined, details);
+  // It is not enumerable, because a handler that an earlier version suspended may have saved a copy of the error.
+  if (isAfterSuspension) Object.defineProperty(error, "isAfterSuspension", { value: true });
+  return error;
 }
 
 export function getCallErrorCode(value) {
   return value instanceof CallError ? String(value.code) : null;
 }
 
-/** @param {Function[]} functions @param {string} name */
-const listFunctionsNamed = (functions, name) => functions.filter((candidate) => candidate.name === name);
-
-/** @param {unknown} value */
-function isSerializable(value) {
-  try {
-    return JSON.stringify(value) !== undefined;
-  } catch {
-    return false;
-  }
-}
-
-/**
- * Keeps the nearest class among the top-level `functions`, and the properties that JSON can hold.
- * @param {any} value @param {Function[]} functions
- */
-export function encodeThrownValue(value, functions) {
-  if (typeof value !== "object" || value === null || Array.isArray(value)) {
-    return JSON.stringify(isSerializable(value) ? { value } : {});
-  }
-  let prototype = Object.getPrototypeOf(value);
-  while (prototype && !functions.includes(prototype.constructor)) prototype = Object.getPrototypeOf(prototype);
-  const type = prototype?.constructor ?? Object;
-  return JSON.stringify({
-    className: type.name,
-    classIndex: listFunctionsNamed(functions, type.name).indexOf(type),
-    properties: Object.entries(Object.getOwnPropertyDescriptors(value)).filter(([, descriptor]) =>
-      isSerializable(descriptor.value),
-    ),
-  });
-}
-
-/** @param {string} text @param {Function[]} functions */
+/** Copies an error of a stored rerun. @param {string} text @param {Function[]} functions */
 export function decodeThrownValue(text, functions) {
   const { value, className, classIndex, properties } = JSON.parse(text);
   if (properties === undefined) return value;
-  const type = listFunctionsNamed(functions, className)[classIndex] ?? Object;
+  const type = functions.filter(({ name }) => name === className)[classIndex] ?? Object;
   return Object.create(type.prototype, Object.fromEntries(properties));
-}
-
-/**
- * Stands for the unknown result of a successful call. It is truthy, and so are its properties, except `error`, and the
- * results of its methods. It iterates over one element. After 1,000 reads, each is `undefined`, so that loops end.
- * @returns {unknown}
- */
-export function createAssumedResult(isMethod = false, usage = { readCount: 0 }) {
-  const readValue = (namesMethod = false) =>
-    ++usage.readCount > 1000 ? undefined : createAssumedResult(namesMethod, usage);
-  const handler = {
-    // NativeFunction reads this marker.
-    isAssumedResult: true,
-    /** @param {object} _ @param {string | symbol} key */
-    get(_, key) {
-      if (key === Symbol.toPrimitive) return () => 1;
-      if (key === Symbol.iterator) return () => [readValue()].values();
-      if (typeof key === "symbol" || key === "error") return undefined;
-      return readValue(key !== "length" && [Array, String, Number].some((type) => key in type.prototype));
-    },
-    apply: () => readValue(),
-  };
-  return new Proxy(isMethod ? () => {} : {}, handler);
 }

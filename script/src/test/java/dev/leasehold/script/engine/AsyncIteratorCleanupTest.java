@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A failed turn closes the iterators that its {@code for await} loops would have closed. */
+/** An error closes the iterators of the {@code for await} loops that it leaves. */
 class AsyncIteratorCleanupTest {
   private static final LoadedRelease RELEASE =
       TestObject.compile(
@@ -81,6 +81,6 @@ class AsyncIteratorCleanupTest {
     TestObject object = new TestObject(RELEASE, ReloadMode.FROM_DELTAS);
 
     assertThat(object.callExpectingFailure(method)).contains("too_expensive");
-    assertThat(object.getState()).isEqualTo("{'gold':100,'closeCount':" + closeCount + "}");
+    assertThat(object.getState()).isEqualTo("{'gold':-400,'closeCount':" + closeCount + "}");
   }
 }

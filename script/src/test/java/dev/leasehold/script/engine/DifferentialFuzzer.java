@@ -32,9 +32,6 @@ public final class DifferentialFuzzer implements AutoCloseable {
   /** The second method finds the state that the first has left. */
   private static final List<String> METHODS = List.of("first", "second");
 
-  /** The only operation of the programs and the prelude. */
-  private static final String CALL = "ctx.call(\"echo/1\", \"echo\")";
-
   private static final String PRELUDE = TestObject.readResource("fuzz-prelude.js");
 
   private final NodeProcess node;
@@ -45,7 +42,6 @@ public final class DifferentialFuzzer implements AutoCloseable {
     final Collection<String> differences = new ConcurrentLinkedQueue<>();
     final AtomicInteger programCount = new AtomicInteger();
     final AtomicInteger skippedCount = new AtomicInteger();
-    final AtomicInteger withheldCount = new AtomicInteger();
     final AtomicInteger failedMethodCount = new AtomicInteger();
     final AtomicInteger uncompiledMethodCount = new AtomicInteger();
   }
@@ -80,11 +76,10 @@ public final class DifferentialFuzzer implements AutoCloseable {
       thread.join();
     }
     System.out.printf(
-        "%s of %d programs ran, %s were compared with Node.js only in part, %s had a change withheld, and %d differ. Of their methods, %s fail in Node.js too, and %s were not compiled.%n",
+        "%s of %d programs ran, %s were compared with Node.js only in part, and %d differ. Of their methods, %s fail in Node.js too, and %s were not compiled.%n",
         totals.programCount,
         programCount,
         totals.skippedCount,
-        totals.withheldCount,
         totals.differences.size(),
         totals.failedMethodCount,
         totals.uncompiledMethodCount);
@@ -131,17 +126,6 @@ public final class DifferentialFuzzer implements AutoCloseable {
         totals.failedMethodCount.addAndGet(
             Collections.frequency(List.of(expected.split(" ")), "failed"));
         compareVariants(seed, expected, variants);
-        if (hasWithheldChange(variants.get("compiled"))) {
-          // The reference lacks CleanupFilter, which does not apply to a handler that only sleeps.
-          totals.withheldCount.incrementAndGet();
-          String sleepingSource = createModule(program).replace(CALL, "ctx.sleep(1)");
-          TestObject sleeping =
-              new TestObject(TestObject.compile(compiler, sleepingSource), ReloadMode.FROM_DELTAS);
-          compareVariants(seed, expected, Map.of("with sleeps instead of calls", sleeping));
-          if (hasWithheldChange(sleeping)) {
-            totals.differences.add("seed " + seed + ": a change was withheld without a call");
-          }
-        }
       }
     }
   }
@@ -154,37 +138,25 @@ public final class DifferentialFuzzer implements AutoCloseable {
         + "} });";
   }
 
-  private static boolean hasWithheldChange(TestObject object) {
-    return object.listAmbiguousCleanups().stream()
-        .anyMatch(report -> report.contains("withheld: "));
-  }
-
   private void compareVariants(int seed, String expected, Map<String, TestObject> variants) {
     boolean isFirstVariant = true;
     for (Map.Entry<String, TestObject> variant : variants.entrySet()) {
       List<StepResult> replies = new ArrayList<>();
-      int unfilteredCount = 0;
       for (String method :
           METHODS.stream().flatMap(name -> Stream.of(name + seed, "showState")).toList()) {
         replies.add(variant.getValue().run(HandlerKind.METHOD, method, "{}"));
-        if (!hasWithheldChange(variant.getValue())) {
-          unfilteredCount++;
-        }
       }
       String actual =
           replies.stream().map(DifferentialFuzzer::formatReply).collect(Collectors.joining(" "));
       int index = Arrays.mismatch(expected.toCharArray(), actual.toCharArray());
       int comparableLength =
           replies.stream()
-              .limit(unfilteredCount)
               .takeWhile(reply -> !concernsRemovedContainer(reply))
               .mapToInt(reply -> formatReply(reply).length() + 1)
               .sum();
       if (index >= comparableLength && isFirstVariant) {
         // From this reply on, the other variants are compared with this one instead of Node.js.
-        if (!hasWithheldChange(variant.getValue())) {
-          totals.skippedCount.incrementAndGet();
-        }
+        totals.skippedCount.incrementAndGet();
         expected = actual;
       } else if (index >= 0) {
         String difference =

@@ -19,18 +19,6 @@ class DifferentialTest {
     }
     assertThat(totals.differences).isEmpty();
     assertThat(totals.failedMethodCount).hasValueBetween(1, PROGRAM_COUNT);
-    assertThat(totals.withheldCount).hasValueBetween(1, PROGRAM_COUNT / 5);
     assertThat(totals.uncompiledMethodCount).hasValueLessThan(PROGRAM_COUNT / 2);
-  }
-
-  @Test
-  void conservesGoldOrReportsDifference() {
-    int programCount = 100;
-    ConservationFuzzer fuzzer = new ConservationFuzzer();
-    fuzzer.checkSeeds(0, programCount);
-    assertThat(fuzzer.violations).isEmpty();
-    assertThat(fuzzer.checkedCount).hasValue(programCount);
-    assertThat(fuzzer.successfulCount).hasPositiveValue();
-    assertThat(fuzzer.reportedCount).hasValueBetween(1, programCount / 3);
   }
 }

@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.script.LoadedRelease;
 import dev.leasehold.script.StepResult;
-import java.util.Base64;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * A handler that version 0.3.0 suspended in a cleanup finishes as it would have on that version.
+ * A handler that version 0.3.0 suspended in a cleanup finishes as it would have on that version,
+ * except that a turn which is still to run is not undone in part.
  */
 class Format3CleanupTest {
   private static final LoadedRelease RELEASE =
@@ -30,16 +30,16 @@ class Format3CleanupTest {
       String expectedOutcome,
       String expectedState) {
     TestObject object = new TestObject(RELEASE, ReloadMode.FROM_DELTAS);
-    object.host.releases.put(1, RELEASE);
-    object.sections.clear();
-    Stream.of(sections.split(" ")).map(Base64.getDecoder()::decode).forEach(object.sections::add);
-    object.reload();
+    object.loadLog(sections);
     StepResult step =
         object.finishStep(object.instance.resolve(1, operationIndex, new byte[0], object.host));
     while (!step.finished()) {
       step = object.completeOperation(0);
     }
-    assertThat(object.getState()).as("%s", object.listAmbiguousCleanups()).isEqualTo(expectedState);
+    // At operation 1, the turn that adds 2 and then refuses has not run yet.
+    boolean keepsRefusedChange = method.equals("recoverFromSecondRefusal") && operationIndex == 1;
+    assertThat(object.terminationReports).isEmpty();
+    assertThat(object.getState()).isEqualTo(keepsRefusedChange ? "{'gold':111}" : expectedState);
     assertThat(step.failure() == null ? "success" : step.failure().reason())
         .isEqualTo(expectedOutcome);
   }

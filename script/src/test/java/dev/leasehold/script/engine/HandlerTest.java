@@ -207,7 +207,7 @@ class HandlerTest {
   @Test
   void ignoresResponseToCancelledHandler() {
     long handlerId = object.start("holdTarget").handlerId();
-    assertThat(object.saveStep(object.instance.cancelHandler(handlerId, REFUSAL)).failure())
+    assertThat(object.saveStep(object.instance.terminateHandler(handlerId, REFUSAL)).failure())
         .isEqualTo(REFUSAL);
     assertThat(object.start("forward").handlerId()).isGreaterThan(handlerId);
     assertThat(object.completeOperation(0)).isNull();

@@ -397,7 +397,7 @@ public final class ScriptBenchmark {
     }
 
     @Override
-    public void exchange(long handlerId, int operationIndex) {
+    public void exchange(long handlerId, int operationIndex, boolean isAtomicBlock) {
       messages.add(
           () -> {
             saveStep(instance.runPlan(handlerId, operationIndex, this).failure());

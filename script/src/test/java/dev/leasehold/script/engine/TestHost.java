@@ -97,7 +97,7 @@ class TestHost implements ScriptHost, LedgerView {
   }
 
   @Override
-  public void exchange(long handlerId, int operationIndex) {
+  public void exchange(long handlerId, int operationIndex, boolean isAtomicBlock) {
     operations.add(new Operation(handlerId, operationIndex, "", null));
   }
 

@@ -19,8 +19,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** One object of the type {@code test}, with its host and its log. */
 final class TestObject {
@@ -32,6 +34,7 @@ final class TestObject {
   final List<byte[]> sections = new ArrayList<>();
   ScriptInstance instance = ScriptInstance.createEmpty(OBJECT_ID);
   final List<Failure> unhandledFailures = new ArrayList<>();
+  final List<String> terminationReports = new ArrayList<>();
   int lastDeltaBytes;
   private final ReloadMode mode;
   private LoadedRelease release;
@@ -141,15 +144,16 @@ final class TestObject {
     return finishStep(instance.reject(operation.handlerId(), operation.index(), failure, host));
   }
 
-  StepResult cancelHandler(long handlerId, Failure failure) {
-    return finishStep(instance.unwindHandler(handlerId, failure, host));
+  StepResult terminateHandler(long handlerId) {
+    return saveStep(instance.terminateHandler(handlerId, Failure.createScriptError("Terminated")));
   }
 
-  List<String> listAmbiguousCleanups() {
-    return unhandledFailures.stream()
-        .filter(failure -> StepResult.AMBIGUOUS_CLEANUP_REASON.equals(failure.reason()))
-        .map(Failure::message)
-        .toList();
+  /** Replaces the log with {@code encodedSections}, which are in base64 and separated by spaces. */
+  void loadLog(String encodedSections) {
+    host.releases.put(1, release);
+    sections.clear();
+    Stream.of(encodedSections.split(" ")).map(Base64.getDecoder()::decode).forEach(sections::add);
+    reload();
   }
 
   /** Returns the state as JSON, with single quotes. */
@@ -157,7 +161,7 @@ final class TestObject {
     return new String(instance.getStateJson(), UTF_8).replace('"', '\'');
   }
 
-  /** Saves a step and, as a worker does, runs the steps that were deferred in its place. */
+  /** Saves a step and, as a worker does, runs the steps that it has deferred. */
   StepResult finishStep(StepResult firstResult) {
     StepResult result = saveStep(firstResult);
     for (int count = 0; instance.findDeferredHandler() != 0; count++) {
@@ -171,6 +175,9 @@ final class TestObject {
   <T> T saveStep(T result) {
     if (result instanceof StepResult step && step.unhandledFailure() != null) {
       unhandledFailures.add(step.unhandledFailure());
+    }
+    if (result instanceof StepResult step && step.termination() != null) {
+      terminationReports.add(step.termination().report());
     }
     lastDeltaBytes = 0;
     if (instance.hasDelta()) {

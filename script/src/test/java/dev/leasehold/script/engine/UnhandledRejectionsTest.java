@@ -58,32 +58,21 @@ class UnhandledRejectionsTest {
   }
 
   @Test
-  void reportsRejectionsOfCancelledHandler() {
+  void reportsRejectionsOfTerminatedHandler() {
     object.start("beforeReply");
     object.completeOperation(0);
 
-    object.saveStep(
-        object.instance.unwindHandler(1, Failure.createScriptError("Cancelled"), object.host));
+    object.terminateHandler(1);
 
     assertAllAreReported();
   }
 
   @Test
-  void reportsRejectionsOfHandlerCancelledInQuarantine() {
-    object.start("beforeReply");
-    object.completeOperation(0);
-
-    object.saveStep(object.instance.cancelHandler(1, Failure.createScriptError("Cancelled")));
-
-    assertAllAreReported();
-  }
-
-  @Test
-  void reportsNoHandledRejectionInQuarantine() {
+  void reportsNoHandledRejectionOfTerminatedHandler() {
     object.start("handleLater");
     object.completeOperation(0);
 
-    object.saveStep(object.instance.cancelHandler(1, Failure.createScriptError("Cancelled")));
+    object.terminateHandler(1);
 
     assertThat(object.unhandledFailures).isEmpty();
   }

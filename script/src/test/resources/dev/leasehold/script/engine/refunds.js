@@ -1,3 +1,4 @@
+// format-4-reruns.txt has logs that version 0.4.0 wrote for these programs, so do not change one.
 import { defineObject, refuse } from "leasehold";
 
 const wait = (ctx) => ctx.call("echo/1", "echo");

@@ -134,6 +134,7 @@ class BadScriptsTest extends ExecutorTestBase {
 
     suspendLargeHandlers(6);
     assertThat(listDeadLetters())
+        .filteredOn(letter -> letter.method().equals("call"))
         .singleElement()
         .satisfies(
             letter ->

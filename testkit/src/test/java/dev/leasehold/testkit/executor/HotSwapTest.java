@@ -194,8 +194,9 @@ class HotSwapTest extends ExecutorTestBase {
         cluster.submitRequest(
             "actor/a",
             GatewayMessage.CallMode.WRITE,
-            new ObjectRequest.CancelHandler(handler.get("handlerId").asLong())));
-    assertThat(awaitFailure(oldHandler).message()).contains("cancelled");
+            new ObjectRequest.CancelHandler(
+                handler.get("handlerId").asLong(), /* isForced= */ true)));
+    assertThat(awaitFailure(oldHandler).message()).contains("terminated");
     assertThat(getEntries("actor/a")).containsExactly("migrated-2");
   }
 

@@ -103,7 +103,7 @@ class QuarantineBacklogTest extends ScriptedClusterTestBase {
   void consumesResponsesOnceTheHandlerIsCancelled() {
     var request = new ObjectRequest.CancelHandler(1);
     assertThat(awaitOutcome(cluster.submitRequest("box/a", CallMode.WRITE, request)))
-        .isEqualTo("null");
+        .contains("terminated");
 
     assertThatNoException().isThrownBy(cluster::waitUntilIdle);
   }

@@ -8,6 +8,8 @@ import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ObjectRequest;
 import dev.leasehold.protocol.release.ModulePaths;
 import dev.leasehold.protocol.shard.GatewayMessage.CallMode;
+import dev.leasehold.protocol.shard.Quarantine;
+import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.worker.executor.ExecutorLimits;
 import java.io.IOException;
 import java.time.Duration;
@@ -26,7 +28,7 @@ class SuspendedHandlerLogTest {
   private static final int MAX_RETAINED_BYTES = 1 << 20;
   private static final String SCRIPT =
       """
-      import { defineObject, refuse } from "leasehold";
+      import { defineObject } from "leasehold";
       import { counter } from "./lib/counter.js";
       export default defineObject({
         init: () => ({ count: 0 }),
@@ -68,15 +70,6 @@ class SuspendedHandlerLogTest {
               await ctx.sleep(1);
             }
             await ctx.sleep(600000);
-          },
-          async refuseWithFinally(ctx) {
-            try {
-              await ctx.sleep(1);
-              ctx.state.count = -1;
-              refuse("requested");
-            } finally {
-              ctx.state.isCleanedUp = true;
-            }
           },
         },
       });
@@ -129,9 +122,10 @@ class SuspendedHandlerLogTest {
     int firstCount = getStepCount();
     cluster.workers.get("worker-0").executorThread.setTurnCostNanos(Scheduler.MILLISECOND);
 
-    var refusal = cluster.submitCall("orc/1", "refuseWithFinally", "{}");
+    renewActivation();
+    var call = cluster.submitCall("orc/1", "getStepCount", "{}");
     List<Integer> replayedCounts = new ArrayList<>();
-    while (!refusal.isDone()) {
+    while (!call.isDone()) {
       replayedCounts.add(getStepCount() - firstCount);
     }
 
@@ -217,11 +211,17 @@ class SuspendedHandlerLogTest {
     cluster.runFor(Duration.ofMillis(100));
   }
 
+  /** Each change of a quarantine ends the lease, and a quarantined object replays nothing. */
+  private void renewActivation() {
+    cluster.sendRequest(
+        0, new ShardRequest.SetQuarantine("orc/1", Quarantine.createManual("test")));
+    cluster.runFor(Duration.ofMillis(10));
+    cluster.sendRequest(0, new ShardRequest.SetQuarantine("orc/1", null));
+  }
+
   private void reloadObject() {
-    assertThat(cluster.waitFor(cluster.submitCall("orc/1", "refuseWithFinally", "{}")))
-        .isInstanceOfSatisfying(
-            ObjectReply.Failure.class,
-            failure -> assertThat(failure.reason()).isEqualTo("requested"));
+    renewActivation();
+    awaitResult(cluster.submitCall("orc/1", "getStepCount", "{}"));
     cluster.runFor(Duration.ofMillis(100));
   }
 

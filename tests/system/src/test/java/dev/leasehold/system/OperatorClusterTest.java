@@ -74,8 +74,10 @@ class OperatorClusterTest {
             ctx.state.openCount = (ctx.state.openCount ?? 0) + 1;
             try {
               isDelivered = await ctx.call("probe/shop", "deliverItem", { delayMs });
-              ctx.balances.mint("tokens", 1);
-              refuse("bag_full");
+              await ctx.atomic(() => {
+                ctx.balances.mint("tokens", 1);
+                refuse("bag_full");
+              });
             } finally {
               ctx.state.openCount -= 1;
               if (!isDelivered) ctx.balances.mint("tokens", 30);
@@ -459,50 +461,35 @@ class OperatorClusterTest {
   }
 
   @Test
-  void withholdsRefundOfFailedTurnUntilRetry() throws Exception {
+  void undoesFailedAtomicBlockAndRefundsNoDelivery() throws Exception {
     assertThat(
             runCommand("call", "probe/refused", "buyWithRefund", "{\"delayMs\":1}")
                 .requireFailure())
         .contains("bag_full");
 
-    assertRetryPaysRefundOnce("probe/refused");
+    assertRefund("probe/refused", 0);
   }
 
   @Test
-  void withholdsRefundOfCancelledHandlerUntilRetry() throws Exception {
+  void refundsOnceAfterCancelledDelivery() throws Exception {
     try (ExecutorService threads = Executors.newCachedThreadPool()) {
       var call =
           threads.submit(
               () ->
                   runCommand("call", "probe/cancelled", "buyWithRefund", "{\"delayMs\":3600000}"));
-      for (String objectId : List.of("probe/cancelled", "probe/shop")) {
-        cancelHandler(objectId);
-      }
+      assertThat(cancelHandler("probe/cancelled")).contains("waits for a response");
+      assertThat(cancelHandler("probe/shop")).contains("was cancelled");
       assertThat(call.get().requireFailure()).contains("cancelled the handler");
     }
 
-    assertRetryPaysRefundOnce("probe/cancelled");
+    assertRefund("probe/cancelled", 30);
+    runCommand("call", "probe/cancelled", "burn", "{\"amount\":30}").requireSuccess();
   }
 
-  private void assertRetryPaysRefundOnce(String objectId) throws Exception {
+  private void assertRefund(String objectId, int expectedAmount) throws Exception {
     JsonNode object = readJson("inspect", objectId);
     assertThat(object.at("/state/openCount").asInt(-1)).isZero();
-    assertThat(object.get("balances")).isEmpty();
-    JsonNode letters = readJson("dead-letters", "list").path("deadLetters");
-    assertThat(letters.findValuesAsText("error"))
-        .singleElement()
-        .asString()
-        .contains("withheld: mint tokens 30");
-    String id = letters.at("/0/id").asText();
-
-    try (ExecutorService threads = Executors.newCachedThreadPool()) {
-      IntStream.range(0, 3)
-          .forEach(_ -> threads.execute(() -> runCommand("dead-letters", "retry", id)));
-    }
-    runCommand("dead-letters", "retry", id).requireFailure();
-
-    assertThat(readJson("inspect", objectId).at("/balances/tokens").asInt()).isEqualTo(30);
-    runCommand("call", objectId, "burn", "{\"amount\":30}").requireSuccess();
+    assertThat(object.at("/balances/tokens").asInt()).isEqualTo(expectedAmount);
     assertThat(readJson("dead-letters", "list").path("deadLetters")).isEmpty();
   }
 
@@ -544,19 +531,22 @@ class OperatorClusterTest {
   }
 
   @Test
-  void cancelsSuspendedHandler() throws Exception {
+  void terminatesSuspendedHandler() throws Exception {
     runCommand("call", "probe/target", "open").requireSuccess();
     CompletableFuture<CommandResult> call =
         CompletableFuture.supplyAsync(
             () -> runCommand("call", "probe/poller", "poll", "{\"target\":\"probe/target\"}"),
             Thread.ofPlatform()::start);
 
-    cancelHandler("probe/poller");
+    cancelHandler("probe/poller", "--force");
 
-    assertThat(call.join().requireFailure()).contains("cancel");
+    assertThat(call.join().requireFailure()).contains("terminated");
+    JsonNode letter = readJson("dead-letters", "list").at("/deadLetters/0");
+    assertThat(letter.path("error").asText()).contains("call(probe/target, getCountSlowly)");
+    runCommand("dead-letters", "discard", letter.path("id").asText()).requireSuccess();
   }
 
-  private static void cancelHandler(String objectId) throws Exception {
+  private static String cancelHandler(String objectId, String... options) throws Exception {
     List<JsonNode> handlers = new ArrayList<>();
     Polling.awaitCondition(
         "the handler is listed",
@@ -568,8 +558,9 @@ class OperatorClusterTest {
                     .filter(row -> row.path("object").asText().equals(objectId))
                     .toList()));
 
-    runCommand("handlers", "cancel", objectId, handlers.getFirst().path("handlerId"))
-        .requireSuccess();
+    var arguments =
+        Stream.of("handlers", "cancel", objectId, handlers.getFirst().path("handlerId"));
+    return runCommand(Stream.concat(arguments, Stream.of(options)).toArray()).requireSuccess();
   }
 
   @Test

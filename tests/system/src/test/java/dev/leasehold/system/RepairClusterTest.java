@@ -61,7 +61,12 @@ final class RepairClusterTest {
   @AfterEach
   void cancelHandlersAndDiscardDeadLetters() throws Exception {
     for (JsonNode handler : client.get("/v1/admin/handlers").path("handlers")) {
-      runCommand("handlers", "cancel", handler.path("object").asText(), handler.path("handlerId"))
+      runCommand(
+              "handlers",
+              "cancel",
+              handler.path("object").asText(),
+              handler.path("handlerId"),
+              "--force")
           .requireSuccess();
     }
     for (String id : client.get("/v1/admin/dead-letters").findValuesAsText("id")) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.leasehold.admin.client.AdminClient;
 import dev.leasehold.admin.cluster.ClusterSize;
 import dev.leasehold.admin.cluster.LocalCluster;
@@ -95,7 +96,26 @@ final class StoredFormatClusterTest {
         new ObjectMapper().readTree(json.replace("PHASE", phase)).forEach(calls::add);
       }
       calls.removeIf(call -> !call.path("onlyRelease").asText(version).equals(version));
+      calls.forEach(call -> applyCurrentRule((ObjectNode) call));
       return calls;
+    }
+
+    /** The stored expectations are the outcomes on the version that suspended the handler. */
+    private void applyCurrentRule(ObjectNode call) {
+      String method = call.path("method").asText();
+      if (method.equals("plainThenRefuse")) {
+        call.withObjectProperty("state").put("gold", 105);
+      } else if (hasWithheldChange(method)) {
+        call.put("reason", "in " + method);
+        // The termination runs no finally.
+        call.withObjectProperty("state").put("isBusy", method.equals("awaitInFilteredCleanup"));
+      }
+    }
+
+    boolean hasWithheldChange(String method) {
+      return method.startsWith("withhold")
+          || method.equals("awaitInFilteredCleanup")
+          || (this == V0_4_0 && method.equals("rerunWithRefund"));
     }
   }
 
@@ -301,6 +321,7 @@ final class StoredFormatClusterTest {
       verifyCallOutcomes(client, release.readSuspendedCalls(phase));
       verifyFinishedHandlers(client, phase);
     }
+    discardTerminationReports(cluster, release);
     if (release.getIncludedReleases().contains(Release.V0_3_0)) {
       discardWithheldCleanups(cluster, release.getPhases());
     }
@@ -320,6 +341,26 @@ final class StoredFormatClusterTest {
           .containsExactlyElementsOf(
               release == Release.V0_4_0 ? List.of(100, 50, 100, 50, 7) : List.of(100, 100, 7));
     }
+  }
+
+  /** Exactly the handlers with a withheld change are terminated. */
+  private static void discardTerminationReports(LocalCluster cluster, Release release)
+      throws Exception {
+    List<String> expectedObjectIds = new ArrayList<>();
+    for (String phase : release.getPhases()) {
+      release.readSuspendedCalls(phase).stream()
+          .filter(call -> release.hasWithheldChange(call.path("method").asText()))
+          .forEach(call -> expectedObjectIds.add(call.path("object").asText()));
+    }
+    List<String> ids =
+        runCommand(cluster, "dead-letters", "list").requireJson().findParents("id").stream()
+            .filter(letter -> letter.path("error").asText().contains("was terminated"))
+            .map(letter -> letter.path("id").asText())
+            .toList();
+    assertThat(ids)
+        .map(id -> id.substring(0, id.indexOf('@')))
+        .containsExactlyInAnyOrderElementsOf(expectedObjectIds);
+    ids.forEach(id -> runCommand(cluster, "dead-letters", "discard", id).requireSuccess());
   }
 
   private static void discardWithheldCleanups(LocalCluster cluster, List<String> phases)

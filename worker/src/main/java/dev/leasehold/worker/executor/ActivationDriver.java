@@ -177,7 +177,7 @@ final class ActivationDriver implements Scheduler.Tasks {
         return false;
       }
     }
-    if (activation.isDeactivationRequested() || activation.getScript().needsReload()) {
+    if (activation.isDeactivationRequested()) {
       if (!activationsInBackoff.contains(activation)) {
         deactivateObject(activation);
       }

@@ -295,21 +295,22 @@ final class ExchangeBridge implements ExchangeHost {
     }
   }
 
-  /** Begins {@code ctx.exchange} after the current step. */
-  void startExchange(OperationId operation) {
+  /** Begins {@code ctx.exchange} or {@code ctx.atomic} after the current step. */
+  void startExchange(OperationId operation, boolean isAtomicBlock) {
     ExchangeAgent agent = turn.getActivation().getLog().getExchanges();
     ScriptInstance script = turn.getActivation().getScript();
-    Runnable postponement = () -> agent.postponeExchange(this, operation);
-    deferStep(
+    turn.defer(
         () -> {
           // A handler can run no plan until its deferred step has run.
-          if (script.findDeferredHandler() == 0) {
-            agent.startExchange(this, operation);
+          boolean isPostponed = !turn.admitDeferredStep() || script.findDeferredHandler() != 0;
+          if (isAtomicBlock) {
+            agent.startAtomicBlock(this, operation, isPostponed);
+          } else if (isPostponed) {
+            agent.postponeExchange(this, operation);
           } else {
-            postponement.run();
+            agent.startExchange(this, operation);
           }
-        },
-        postponement);
+        });
   }
 
   private void deferStep(Runnable step, Runnable postponement) {

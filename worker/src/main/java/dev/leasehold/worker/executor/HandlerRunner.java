@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.object.exchange.ExchangeAgent;
 import dev.leasehold.object.exchange.OperationId;
+import dev.leasehold.object.schedule.SleepTable;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.control.ScriptLogEntry;
 import dev.leasehold.protocol.object.DeadLetterContent;
@@ -28,9 +29,6 @@ final class HandlerRunner {
 
   /** One exchange's hooks may stall the executor as long as a step that is ended by force. */
   private static final int HOOK_LIMIT_FACTOR = OverrunBudget.ABANDONMENT_TOKEN_COUNT;
-
-  static final Failure OPERATOR_CANCELLATION =
-      Failure.createScriptError("An operator cancelled the handler");
 
   private final ExecutorContext context;
   private final TurnClock clock;
@@ -316,21 +314,43 @@ final class HandlerRunner {
     return result.failure();
   }
 
-  /**
-   * Fails a suspended handler. Each open {@code finally} runs, unless the object's scripts are
-   * blocked. Returns false if the handler is gone.
-   */
-  boolean cancelHandler(long handlerId, Failure failure) {
+  /** Ends a suspended handler, if it is still there, without running further code. */
+  void terminateHandler(long handlerId, Failure failure) {
     HandlerContext handler = enterHandler(handlerId);
     if (handler != null) {
       ScriptInstance script = turn.getActivation().getScript();
-      completeResumedStep(
-          handler,
-          turn.getActivation().canResumeHandlers()
-              ? script.unwindHandler(handlerId, failure, host)
-              : script.cancelHandler(handlerId, failure));
+      if (turn.getActivation().canResumeHandlers()) {
+        // Only a replay finds the outstanding calls for the dead letter.
+        script.restoreHandlers(host);
+      }
+      completeResumedStep(handler, script.terminateHandler(handlerId, failure));
     }
-    return handler != null;
+  }
+
+  /**
+   * Rejects the undecided exchanges and pending sleeps of a suspended handler. If it has none,
+   * returns false, and its next sleep is rejected.
+   */
+  boolean cancelHandler(long handlerId) {
+    Activation activation = turn.getActivation();
+    boolean hasRejected =
+        activation
+            .getLog()
+            .getExchanges()
+            .rejectExchanges(exchanges, handlerId, ScriptInstance.CANCELLATION);
+    SleepTable sleeps = activation.getLog().getOrCreateSleeps();
+    for (SleepTable.Sleep sleep : sleeps.listSleeps(handlerId)) {
+      if (sleep.requestId() == null) {
+        sleeps.removeSleep(sleep);
+        exchanges.rejectOperation(
+            new OperationId(handlerId, sleep.operationIndex()), ScriptInstance.CANCELLATION);
+        hasRejected = true;
+      }
+    }
+    if (!hasRejected) {
+      activation.getScript().cancelNextSleep(handlerId);
+    }
+    return hasRejected;
   }
 
   /** See {@link ScriptInstance#runDeferredStep}. */
@@ -353,8 +373,8 @@ final class HandlerRunner {
                     oldest.invocation().name(),
                     activation.objectId,
                     context.limits().maxRetainedLogBytes() >> 10));
-    cancelHandler(oldest.id(), failure);
-    if (oldest.hasReplied() && !activation.canResumeHandlers()) {
+    terminateHandler(oldest.id(), failure);
+    if (oldest.hasReplied()) {
       host.log(ScriptLogEntry.SCRIPT_ERROR, failure.message());
     }
   }
@@ -528,8 +548,14 @@ final class HandlerRunner {
     host.endStep();
     Activation activation = turn.getActivation();
     Failure failure = result.failure();
+    StepResult.Termination termination = result.termination();
     if (failure != null) {
       reportFailure(handler, failure);
+      if (termination != null && handler.replyAddress() instanceof ReplyAddress.OneWay) {
+        // The message's own dead letter has the report.
+        failure = Failure.createScriptError(termination.report());
+        termination = null;
+      }
       sendFailure(
           handler.replyAddress(),
           handler.method(),
@@ -540,6 +566,9 @@ final class HandlerRunner {
     }
     if (result.unhandledFailure() != null) {
       reportUnhandledFailure(handler, result.unhandledFailure());
+    }
+    if (termination != null) {
+      reportTermination(handler, termination);
     }
     if (handler.replyAddress() instanceof ReplyAddress.Tick
         && (result.hasReply() || result.finished())) {
@@ -566,21 +595,33 @@ final class HandlerRunner {
     boolean isQuery =
         handler.replyAddress() instanceof ReplyAddress.UnloggedQuery
             || handler.replyAddress() instanceof ReplyAddress.ClientRead;
-    if (!isQuery && !failure.equals(OPERATOR_CANCELLATION)) {
+    if (!isQuery) {
       addDeadLetter(
           null,
           handler.method(),
           "null".getBytes(UTF_8),
           handler.chain().callId(),
-          StepResult.AMBIGUOUS_CLEANUP_REASON.equals(failure.reason())
-              ? failure
-              : new Failure(
-                  ErrorCode.SCRIPT_ERROR,
-                  "Unhandled after the handler had returned: " + failure.message(),
-                  DeadLetterContent.UNHANDLED_REJECTION_REASON,
-                  failure.details()),
+          new Failure(
+              ErrorCode.SCRIPT_ERROR,
+              "Unhandled after the handler had returned: " + failure.message(),
+              DeadLetterContent.UNHANDLED_REJECTION_REASON,
+              failure.details()),
           /* isHook= */ false);
     }
+  }
+
+  private void reportTermination(HandlerContext handler, StepResult.Termination termination) {
+    addDeadLetter(
+        null,
+        handler.method(),
+        termination.arguments().length == 0 ? "null".getBytes(UTF_8) : termination.arguments(),
+        handler.chain().callId(),
+        new Failure(
+            ErrorCode.SCRIPT_ERROR,
+            termination.report(),
+            DeadLetterContent.HANDLER_TERMINATED_REASON,
+            null),
+        /* isHook= */ false);
   }
 
   /** Logs errors, and refusals that no caller would see. */

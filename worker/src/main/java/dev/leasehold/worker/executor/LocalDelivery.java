@@ -84,7 +84,6 @@ final class LocalDelivery {
         && !target.isAwaitingMigration()
         && target.getBlockingFailure() == null
         && !target.isDeactivationRequested()
-        && !target.getScript().needsReload()
         && !target.getScript().needsReplay()
         && target.getScript().findDeferredHandler() == 0
         && !target.getLog().getExchanges().hasOpenWork()

@@ -63,8 +63,14 @@ final class OperatorRequests {
         case ObjectRequest.GetHistory _ ->
             result = encodeJson(json -> writeHistory(activation, json));
         case ObjectRequest.Edit edit -> failure = editState(activation, edit);
+        case ObjectRequest.CancelHandler cancel
+            when activation.getScript().getAttachment(cancel.handlerId()) == null ->
+            failure =
+                RequestFailures.createNotFound(
+                    activation.objectId + " has no suspended handler " + cancel.handlerId());
         case ObjectRequest.CancelHandler cancel ->
-            failure = cancelHandler(activation, cancel.handlerId());
+            result =
+                ("{\"outcome\":\"" + cancelHandler(activation, cancel) + "\"}").getBytes(UTF_8);
         case ObjectRequest.Invoke _,
             ObjectRequest.InvokeForGateway _,
             ObjectRequest.RetryDeadLetter _ ->
@@ -98,7 +104,7 @@ final class OperatorRequests {
       return RequestFailures.createRefusal(
           "handlers_suspended",
           activation.objectId
-              + " has suspended handlers; wait for them, or end them with 'handlers cancel', before editing its state");
+              + " has suspended handlers; wait for them, or end them with 'handlers cancel --force', before editing its state");
     }
     int previousVersion = activation.getScript().getStateVersion();
     try {
@@ -142,12 +148,15 @@ final class OperatorRequests {
     return requestedVersion == 0 ? storedVersion : requestedVersion;
   }
 
-  private @Nullable Failure cancelHandler(Activation activation, long handlerId) {
+  /** Returns the {@code outcome} of {@link ObjectRequest.CancelHandler}. */
+  private String cancelHandler(Activation activation, ObjectRequest.CancelHandler request) {
     activation.mailbox.restoreHeld();
-    return handlers.cancelHandler(handlerId, HandlerRunner.OPERATOR_CANCELLATION)
-        ? null
-        : RequestFailures.createNotFound(
-            activation.objectId + " has no suspended handler " + handlerId);
+    if (request.isForced() || !activation.canResumeHandlers()) {
+      handlers.terminateHandler(
+          request.handlerId(), Failure.createScriptError("An operator terminated the handler"));
+      return "terminated";
+    }
+    return handlers.cancelHandler(request.handlerId()) ? "rejected" : "pending";
   }
 
   private byte[] describeObject(Activation activation) {

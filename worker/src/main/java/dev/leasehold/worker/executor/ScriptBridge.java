@@ -325,8 +325,8 @@ final class ScriptBridge implements ScriptHost {
   }
 
   @Override
-  public void exchange(long handlerId, int operationIndex) {
-    exchanges.startExchange(new OperationId(handlerId, operationIndex));
+  public void exchange(long handlerId, int operationIndex, boolean isAtomicBlock) {
+    exchanges.startExchange(new OperationId(handlerId, operationIndex), isAtomicBlock);
   }
 
   @Override

@@ -21,6 +21,7 @@ import dev.leasehold.protocol.shard.Quarantine;
 import dev.leasehold.protocol.shard.TurnInput;
 import dev.leasehold.script.HandlerKind;
 import dev.leasehold.script.StepResult;
+import dev.leasehold.script.legacy.WithheldChanges;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -94,7 +95,7 @@ final class TurnRunner {
         && activation.getScript().getAttachment(quarantine.handlerId()) != null) {
       turn.begin(activation);
       activation.mailbox.restoreHeld();
-      handlers.cancelHandler(
+      handlers.terminateHandler(
           quarantine.handlerId(), requireNonNull(activation.getBlockingFailure()));
       turn.finish();
       return true;
@@ -592,12 +593,12 @@ final class TurnRunner {
               invoke.subject(),
               null);
       case ObjectRequest.RetryDeadLetter(DeadLetterContent letter)
-          when StepResult.findWithheldChanges(letter.failure()) != null ->
+          when WithheldChanges.findChanges(letter.failure()) != null ->
           invokeForClient(
               input,
               TypeBinding.WITHHELD_CHANGES,
               /* isHook= */ true,
-              requireNonNull(StepResult.findWithheldChanges(letter.failure())),
+              requireNonNull(WithheldChanges.findChanges(letter.failure())),
               null,
               letter.callId());
       case ObjectRequest.RetryDeadLetter(DeadLetterContent letter)

@@ -48,7 +48,7 @@ final class UnloggedQueries {
   /** Returns false if the query of {@code deliveryId} is not suspended. */
   static boolean cancelQuery(Activation activation, long deliveryId) {
     return activation.isLoaded()
-        && activation.getScript().cancelHandler(toHandlerId(deliveryId), CANCELLATION) != null;
+        && activation.getScript().terminateHandler(toHandlerId(deliveryId), CANCELLATION) != null;
   }
 
   /**
@@ -58,7 +58,7 @@ final class UnloggedQueries {
   static void abandonQueries(Activation activation) {
     if (activation.isLoaded()) {
       for (SuspendedHandler query : activation.getScript().listUnloggedQueries()) {
-        activation.getScript().cancelHandler(query.id(), CANCELLATION);
+        activation.getScript().terminateHandler(query.id(), CANCELLATION);
         requestLoggedRerun(activation, -query.id());
       }
     }

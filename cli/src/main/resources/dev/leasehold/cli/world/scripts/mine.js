@@ -13,7 +13,7 @@ export default defineObject({
 
   methods: {
     extract(ctx) {
-      // A refusal, like any throw, undoes what this turn has changed.
+      // A refusal, like any throw, undoes a handler that has not waited yet.
       if (ctx.state.ore === 0) refuse("exhausted", { mine: ctx.id });
       // State is plain data. A change is saved before the caller gets its answer.
       ctx.state.ore -= 1;

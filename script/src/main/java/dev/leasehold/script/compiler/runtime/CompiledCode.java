@@ -6,14 +6,11 @@ import com.oracle.truffle.js.runtime.JSRuntime;
 import com.oracle.truffle.js.runtime.builtins.JSErrorObject;
 import com.oracle.truffle.js.runtime.builtins.JSFunction;
 import com.oracle.truffle.js.runtime.builtins.JSFunctionObject;
-import dev.leasehold.script.graal.Cleanup;
-import dev.leasehold.script.graal.CleanupTracker;
 import dev.leasehold.script.graal.Execution;
 import dev.leasehold.script.graal.FunctionCode;
 import dev.leasehold.script.graal.Realm;
 import dev.leasehold.script.graal.ScriptErrors;
 import dev.leasehold.script.graal.Values;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The superclass of generated classes. A generated class depends on no realm; each instance holds
@@ -45,59 +42,6 @@ public abstract class CompiledCode extends FunctionCode {
 
   public final void leaveCall() {
     realm.leaveCall();
-  }
-
-  /** Returns null unless {@code canSuspend} is true. */
-  public final @Nullable Object createCatch(Object canSuspend) {
-    return (Boolean) canSuspend ? realm.cleanups.createCleanup(false) : null;
-  }
-
-  public final Object createFinally(Object isUnconditional) {
-    Cleanup cleanup = realm.cleanups.createCleanup(true);
-    cleanup.isUnconditional = (Boolean) isUnconditional;
-    return cleanup;
-  }
-
-  public final void beginTry(Cleanup cleanup, Object hasAwaitingFinally, Object hasCatch) {
-    if ((Boolean) hasAwaitingFinally) {
-      realm.cleanups.tries.beginTry(cleanup, (Boolean) hasCatch);
-    }
-  }
-
-  public final void enterTry(
-      @Nullable Cleanup cleanup, Object hasAwaitingCatch, Object alwaysThrows) {
-    realm.cleanups.enterTry(cleanup, (Boolean) hasAwaitingCatch, (Boolean) alwaysThrows);
-  }
-
-  public final void exitTry(@Nullable Cleanup cleanup) {
-    realm.cleanups.exitTry(cleanup);
-  }
-
-  public final Object selectCaughtValue(@Nullable Cleanup cleanup, Object thrown) {
-    return cleanup == null ? thrown : realm.cleanups.selectCaughtValue(cleanup, thrown);
-  }
-
-  /** Returns the argument for {@link #exitCleanup}, as does {@link #enterFinally}. */
-  public final @Nullable Object enterCatch(@Nullable Cleanup cleanup, Object thrown) {
-    if (cleanup == null) {
-      return realm.cleanups.enterSynchronousCleanup(false, thrown);
-    }
-    realm.cleanups.enterCleanup(cleanup, null);
-    return cleanup;
-  }
-
-  public final @Nullable Object enterFinally(@Nullable Cleanup cleanup, Object completion) {
-    if (cleanup == null) {
-      return realm.cleanups.enterSynchronousCleanup(true, CleanupTracker.findError(completion));
-    }
-    realm.cleanups.enterCleanup(cleanup, completion);
-    return cleanup;
-  }
-
-  public final void exitCleanup(@Nullable Cleanup cleanup, Object completion) {
-    if (cleanup != null) {
-      realm.cleanups.exitCleanup(cleanup, completion);
-    }
   }
 
   public final Object beginAsyncCall(Object function) {

@@ -1,29 +1,25 @@
-// The functions that the programs of ConservationFuzzer use, in Node.js and in the engine.
+// The functions that the programs of FailureFuzzer use.
 /* eslint-disable no-unused-vars */
-const INITIAL_BALANCE = 1_000_000;
-
-const createState = () => ({ gold: 0, purse: { coins: 0 }, stacks: [0], flags: {} });
-
-/** Excludes what was sent to the bank. @param {any} ctx */
-const listAccounts = ({ balances, state }) => [
-  balances.get("gold") - INITIAL_BALANCE,
-  state.gold,
-  state.stacks[0],
-  state.purse.coins,
-  state.credit ?? 0,
-];
+/* global SortedMap */
 
 /** @param {any} ctx */
-const sumGold = (ctx) => listAccounts(ctx).reduce((sum, amount) => sum + amount);
+function init(ctx) {
+  ctx.balances.mint("gold", 400);
+  return { gold: 0, purse: { coins: 0 }, stacks: [0], flags: {}, entries: [], orders: new SortedMap() };
+}
 
 /** @param {any} ctx */
 function createHelpers(ctx) {
+  const { purse } = ctx.state;
   const accounts = {
     balance: (amount) => ctx.balances[amount < 0 ? "burn" : "mint"]("gold", Math.abs(amount)),
     property: (amount) => (ctx.state.gold += amount),
+    heldReference: (amount) => (purse.coins += amount),
     element: (amount) => (ctx.state.stacks[0] += amount),
     addedKey: (amount) => (ctx.state.credit = (ctx.state.credit ?? 0) + amount),
-    assignment: (amount) => (ctx.state.purse = { coins: ctx.state.purse.coins + amount }),
+    assignment: (amount) => (ctx.state.loan = { coins: (ctx.state.loan?.coins ?? 0) + amount }),
+    appendedEntry: (amount) => ctx.state.entries.push({ amount }),
+    mapEntry: (amount) => ctx.state.orders.set("total", (ctx.state.orders.get("total") ?? 0) + amount),
     message: (amount) => ctx.send("bank/1", "add", { amount }),
   };
   return {
@@ -39,5 +35,14 @@ function createHelpers(ctx) {
       set: () => (ctx.state.flags[`flag${index}`] = true),
       get: () => ctx.state.flags[`flag${index}`],
     }),
+    async *listPages() {
+      try {
+        yield await ctx.call("echo/1", "echo", { page: 1 });
+        yield { page: 2 };
+      } finally {
+        await ctx.sleep(1);
+        ctx.state.entries.push("closed");
+      }
+    },
   };
 }

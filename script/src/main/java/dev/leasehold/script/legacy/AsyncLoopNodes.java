@@ -1,4 +1,4 @@
-package dev.leasehold.script.graal;
+package dev.leasehold.script.legacy;
 
 import static java.util.Objects.requireNonNull;
 
@@ -12,16 +12,18 @@ import com.oracle.truffle.js.nodes.control.YieldException;
 import com.oracle.truffle.js.runtime.JSRuntime;
 import com.oracle.truffle.js.runtime.Strings;
 import com.oracle.truffle.js.runtime.objects.JSObject;
+import dev.leasehold.script.graal.ScriptErrors;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reports the closing of a {@code for await} loop's iterator to a {@link CleanupTracker}, as a
  * {@code finally} around the loop. The nodes implement {@link SuspendNode}, so that GraalJS adds no
- * frame slots for them, which would change each {@link LocalsChecksum}.
+ * frame slots for them.
  */
 @SuppressWarnings("ReferenceEquality") // Script values have identity.
-final class AsyncLoopNodes {
+public final class AsyncLoopNodes {
   /** An {@code await} that throws {@code error} instead of giving {@code value}. */
   record ReplacedOutcome(Object value, Object error) {}
 
@@ -39,11 +41,23 @@ final class AsyncLoopNodes {
   /** Passed from a {@link ClosingScope} to the {@link NextResult} that runs next. */
   private @Nullable Cleanup closingForNextResult;
 
-  /** Identifies a running loop in {@link Cleanup.Counts#getLoopClosings}. */
+  /** Identifies a running loop in {@link RerunHandler#loopClosings}. */
   private record LoopKey(Object frame, Object nodeId) {}
 
   AsyncLoopNodes(CleanupTracker tracker) {
     this.tracker = tracker;
+  }
+
+  /** Wraps the node that awaits the result of the iterator's {@code next}. */
+  public JavaScriptNode wrapNextResult(JavaScriptNode next) {
+    return new NextResult(next);
+  }
+
+  /** {@code addClosing} builds the node that runs its argument and then closes the iterator. */
+  public JavaScriptNode wrapLoopBody(
+      JavaScriptNode body, UnaryOperator<JavaScriptNode> addClosing) {
+    Object nodeId = new Object();
+    return new ClosingScope(addClosing.apply(new LoopBody(body, nodeId)), nodeId);
   }
 
   void endStep() {
@@ -56,7 +70,7 @@ final class AsyncLoopNodes {
    * Awaits the result of {@code next}. JavaScript closes no iterator after an error here, so
    * unwinding begins in the body instead.
    */
-  final class NextResult extends JavaScriptNode implements SuspendNode {
+  private final class NextResult extends JavaScriptNode implements SuspendNode {
     @Child private JavaScriptNode next;
     private final Object nodeId = new Object();
 
@@ -66,28 +80,27 @@ final class AsyncLoopNodes {
 
     @Override
     public Object execute(VirtualFrame frame) {
-      Cleanup.Counts counts = tracker.getCounts();
-      if (counts == null) {
+      RerunHandler handler = tracker.getHandler();
+      if (handler == null) {
         return next.execute(frame);
       }
       LoopKey key = new LoopKey(frame.materialize(), nodeId);
-      Cleanup closing = counts.getLoopClosings().remove(key);
+      Cleanup closing = handler.loopClosings.remove(key);
       if (closing == null) {
         closing = closingForNextResult != null ? closingForNextResult : tracker.createCleanup(true);
         closingForNextResult = null;
       }
       try {
         Object result = awaitResult(frame);
-        counts.openFinallyCount--;
         closingForBody = closing;
         return result;
       } catch (YieldException suspension) {
-        counts.getLoopClosings().put(key, closing);
+        handler.loopClosings.put(key, closing);
         throw suspension;
       } catch (AbstractTruffleException exception) {
         // No code runs, but an unwinding that was to end at the closing must end here.
-        enterClosing(closing, exception);
-        exitClosing(closing, counts, exception);
+        enterClosing(closing);
+        exitClosing(closing);
         throw exception;
       }
     }
@@ -114,22 +127,19 @@ final class AsyncLoopNodes {
     }
   }
 
-  private void enterClosing(Cleanup closing, Throwable completion) {
-    if (tracker.tracksIteratorClosing() && !tracker.skipsCleanup(closing)) {
-      tracker.enterCleanup(closing, completion);
+  private void enterClosing(Cleanup closing) {
+    if ((!tracker.isRerun() || tracker.closesIterators()) && !tracker.skipsCleanup(closing)) {
+      tracker.enterCleanup(closing);
     }
   }
 
-  private void exitClosing(Cleanup closing, Cleanup.Counts counts, Throwable completion) {
-    if (closing.entryStep == 0) {
-      counts.openFinallyCount--;
-    } else {
-      // An error that has led to the closing only passes through it.
-      tracker.exitCleanup(closing, closing.hasError ? null : completion);
+  private void exitClosing(Cleanup closing) {
+    if (closing.entryStep != 0) {
+      tracker.exitCleanup(closing, null);
     }
   }
 
-  final class LoopBody extends JavaScriptNode implements SuspendNode {
+  private final class LoopBody extends JavaScriptNode implements SuspendNode {
     @Child private JavaScriptNode body;
 
     /** Shared with the enclosing {@link ClosingScope}. */
@@ -142,13 +152,13 @@ final class AsyncLoopNodes {
 
     @Override
     public Object execute(VirtualFrame frame) {
-      Cleanup.Counts counts = tracker.getCounts();
-      if (counts == null) {
+      RerunHandler handler = tracker.getHandler();
+      if (handler == null) {
         return body.execute(frame);
       }
       LoopKey key = new LoopKey(frame.materialize(), nodeId);
-      boolean isStart = !counts.getLoopClosings().containsKey(key);
-      Cleanup closing = counts.getLoopClosings().computeIfAbsent(key, _ -> reopenClosing(counts));
+      boolean isStart = !handler.loopClosings.containsKey(key);
+      Cleanup closing = handler.loopClosings.computeIfAbsent(key, _ -> reopenClosing());
       AbstractTruffleException deferred = deferredException;
       deferredException = null;
       try {
@@ -161,19 +171,18 @@ final class AsyncLoopNodes {
       } catch (YieldException suspension) {
         throw suspension;
       } catch (ControlFlowException | AbstractTruffleException completion) {
-        enterClosing(closing, completion);
+        enterClosing(closing);
         throw completion;
       }
     }
 
-    private Cleanup reopenClosing(Cleanup.Counts counts) {
+    private Cleanup reopenClosing() {
       Cleanup closing = closingForBody;
       if (closing == null) {
         // A getter of the result has run another loop.
         return tracker.createCleanup(true);
       }
       closingForBody = null;
-      counts.openFinallyCount++;
       return closing;
     }
 
@@ -184,7 +193,7 @@ final class AsyncLoopNodes {
   }
 
   /** A {@link LoopBody} and the closing of the iterator, after which the body's error continues. */
-  final class ClosingScope extends JavaScriptNode implements SuspendNode {
+  private final class ClosingScope extends JavaScriptNode implements SuspendNode {
     @Child private JavaScriptNode scope;
     private final Object nodeId;
 
@@ -195,23 +204,19 @@ final class AsyncLoopNodes {
 
     @Override
     public Object execute(VirtualFrame frame) {
-      Cleanup.Counts counts = tracker.getCounts();
-      if (counts == null) {
+      RerunHandler handler = tracker.getHandler();
+      if (handler == null) {
         return scope.execute(frame);
       }
       LoopKey key = new LoopKey(frame.materialize(), nodeId);
       try {
         Object result = scope.execute(frame);
-        closingForNextResult = counts.getLoopClosings().remove(key);
+        closingForNextResult = handler.loopClosings.remove(key);
         return result;
       } catch (YieldException suspension) {
-        Cleanup closing = requireNonNull(counts.getLoopClosings().get(key));
-        if (closing.entryStep != 0) {
-          tracker.setRunningCleanup(closing.enclosing);
-        }
         throw suspension;
       } catch (ControlFlowException | AbstractTruffleException completion) {
-        exitClosing(requireNonNull(counts.getLoopClosings().remove(key)), counts, completion);
+        exitClosing(requireNonNull(handler.loopClosings.remove(key)));
         throw completion;
       }
     }

@@ -1,8 +1,12 @@
-package dev.leasehold.script.graal;
+package dev.leasehold.script.legacy;
 
 import com.oracle.truffle.api.exception.AbstractTruffleException;
 import com.oracle.truffle.api.frame.FrameDescriptor;
 import com.oracle.truffle.js.runtime.builtins.JSFunctionObject;
+import dev.leasehold.script.graal.Closure;
+import dev.leasehold.script.graal.FunctionCode;
+import dev.leasehold.script.graal.Realm;
+import dev.leasehold.script.graal.Values;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +15,7 @@ final class CleanupCallbacks {
   private CleanupCallbacks() {}
 
   /** Wraps the methods of promises. {@code catch} calls {@code then}. */
-  static void define(Realm realm) {
+  static void wrapMethods(Realm realm, CleanupTracker tracker) {
     FunctionCode code =
         new FunctionCode() {
           @Override
@@ -24,61 +28,43 @@ final class CleanupCallbacks {
               Object @Nullable [] others) {
             Cleanup cleanup = (Cleanup) Closure.getCell(function, 0);
             Object callback = Closure.getCell(function, 1);
-            Object caught = first == null ? null : realm.cleanups.selectCaughtValue(cleanup, first);
-            realm.cleanups.enterCleanup(cleanup, cleanup.sourcePromise);
+            Object caught = first == null ? null : tracker.selectCaughtValue(cleanup, first);
+            tracker.enterCleanup(cleanup);
             Object result;
             try {
               result = realm.getCode(callback).call(callback, thisValue, caught, null, null, null);
             } catch (AbstractTruffleException error) {
-              realm.cleanups.exitCleanup(cleanup, error);
+              tracker.exitCleanup(cleanup, error);
               throw error;
             }
-            realm.cleanups.exitCleanup(cleanup, result);
+            tracker.exitCleanup(cleanup, null);
             return result;
           }
         };
     JSFunctionObject template = code.createFunction(realm, "", 1);
     FrameDescriptor descriptor = Closure.createDescriptor(code);
-    // The second argument is null for a rejection callback.
-    BiFunction<Object, @Nullable Object, Object> track =
-        (callback, sourcePromise) -> {
-          if (!isScriptCallback(realm, callback)) {
-            return callback;
-          }
-          Cleanup cleanup = realm.cleanups.createCleanup(sourcePromise != null);
-          cleanup.sourcePromise = sourcePromise;
-          return Closure.create(template, descriptor, new Object[] {cleanup, callback});
-        };
+    BiFunction<Object, Boolean, Object> track =
+        (callback, isFinally) ->
+            isScriptCallback(realm, callback)
+                ? Closure.create(
+                    template, descriptor, new Object[] {tracker.createCleanup(isFinally), callback})
+                : callback;
     Object prototype = realm.jsRealm.getPromisePrototype();
     realm.wrapFunction(
         prototype,
         "then",
-        (builtIn, arguments) -> {
-          Object onRejected = arguments.get(1);
-          Object promise =
-              FunctionCode.INTERPRETED.call(
-                  builtIn,
-                  arguments.thisValue(),
-                  arguments.get(0),
-                  track.apply(onRejected, null),
-                  null,
-                  null);
-          if (isScriptCallback(realm, onRejected) || Promises.collectsRejection(onRejected)) {
-            realm.cleanups.addRecoveringPromise(promise);
-          }
-          return promise;
-        });
+        (builtIn, arguments) ->
+            Values.callFunction(
+                builtIn,
+                arguments.thisValue(),
+                arguments.get(0),
+                track.apply(arguments.get(1), false)));
     realm.wrapFunction(
         prototype,
         "finally",
         (builtIn, arguments) ->
-            FunctionCode.INTERPRETED.call(
-                builtIn,
-                arguments.thisValue(),
-                track.apply(arguments.get(0), arguments.thisValue()),
-                null,
-                null,
-                null));
+            Values.callFunction(
+                builtIn, arguments.thisValue(), track.apply(arguments.get(0), true)));
   }
 
   /**
