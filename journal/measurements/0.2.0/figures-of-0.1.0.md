@@ -3,7 +3,7 @@
 Recovery times here were measured inside the cluster, so they are shorter than what clients saw. Nodes were pinned to CPUs.
 
 Unless stated, figures are from one virtual machine with 32 AMD EPYC vCPUs on a shared host, with default options. Three
-synced replicas, all workers and the load generator share its cores and one disk. [Benchmarks](../../../docs/benchmarks.md) defines the
+synced replicas, all workers and the load generator share its cores and one disk. [Benchmarks](../../../benchmark/README.md) defines the
 workloads and figures.
 
 ## The full world

@@ -15,19 +15,19 @@ final class BatchReader implements ObjectReader {
   private static final int MAX_READER_COUNT = 64;
 
   private final ClusterApi api;
-  private final String largeObject;
+  private final List<String> largeObjects;
 
-  /** {@code largeObject} is inspected instead, because it could exceed the limits of a turn. */
-  BatchReader(ClusterApi api, String largeObject) {
+  /** {@code largeObjects} are inspected instead, because they could exceed the limits of a turn. */
+  BatchReader(ClusterApi api, List<String> largeObjects) {
     this.api = api;
-    this.largeObject = largeObject;
+    this.largeObjects = largeObjects;
   }
 
   @Override
   public void readObjects(List<String> ids, BiConsumer<String, JsonNode> consumer) {
     List<List<String>> batches =
         ids.stream()
-            .filter(id -> !id.equals(largeObject))
+            .filter(id -> !largeObjects.contains(id))
             .gather(Gatherers.windowFixed(BATCH_SIZE))
             .toList();
     int readerCount = Math.min(MAX_READER_COUNT, batches.size());
@@ -41,8 +41,10 @@ final class BatchReader implements ObjectReader {
             for (int index = readerIndex; index < batches.size(); index += readerCount) {
               readBatch(reader, batches.get(index), consumer);
             }
-          } else if (ids.contains(largeObject)) {
-            consumer.accept(largeObject, api.inspect(largeObject));
+          } else {
+            ids.stream()
+                .filter(largeObjects::contains)
+                .forEach(id -> consumer.accept(id, api.inspect(id)));
           }
         });
   }

@@ -107,14 +107,16 @@ final class FaultInjector {
     LocalCluster local = cluster.getLocalCluster();
     return planProbedFault(
         nodes,
-        System::nanoTime,
+        () -> {
+          nodes.forEach(
+              failure == Failure.KILL ? cluster::excludeStoppedNode : cluster::excludeSilentNode);
+          return System.nanoTime();
+        },
         _ -> {
           for (Node node : nodes) {
             if (failure == Failure.KILL) {
-              cluster.excludeStoppedNode(node);
               requireNonNull(node.process()).destroyForcibly();
             } else {
-              cluster.excludeSilentNode(node);
               local.pauseNode(node.name());
             }
           }
@@ -164,7 +166,7 @@ final class FaultInjector {
         statistics -> {
           List<Node> nodes =
               cluster.getRunningNodes().stream()
-                  .sorted(Comparator.comparing(Node::isWorker))
+                  .sorted(Comparator.comparing(node -> !node.isStore()))
                   .toList();
           statistics.getRecoveryMeter().markSignal(nodes.size() + " nodes", System.nanoTime());
           for (Node node : nodes) {

@@ -6,6 +6,7 @@ import dev.leasehold.benchmark.breakdown.FailoverSteps;
 import dev.leasehold.benchmark.breakdown.HardwareLimit;
 import dev.leasehold.benchmark.breakdown.NodeInterval;
 import dev.leasehold.benchmark.breakdown.TimeBreakdown;
+import dev.leasehold.benchmark.generator.GeneratorGroup;
 import dev.leasehold.benchmark.load.CommandStatistics;
 import dev.leasehold.benchmark.load.LatencySummary;
 import dev.leasehold.benchmark.load.LatencyTimeline;
@@ -29,6 +30,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the phases of a world benchmark in sequence, and keeps each one's measurements. */
@@ -71,7 +73,7 @@ final class PhaseRunner {
 
   private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  private final LoadGenerator generator;
+  private final GeneratorGroup generators;
   private final ClusterSampler sampler;
   private final TimelineRecorder timeline;
   private final String hotObject;
@@ -82,12 +84,12 @@ final class PhaseRunner {
   private double normalMillis;
 
   PhaseRunner(
-      LoadGenerator generator,
+      GeneratorGroup generators,
       ClusterSampler sampler,
       TimelineRecorder timeline,
       String hotObject,
       Consumer<String> progress) {
-    this.generator = generator;
+    this.generators = generators;
     this.sampler = sampler;
     this.timeline = timeline;
     this.hotObject = hotObject;
@@ -98,10 +100,10 @@ final class PhaseRunner {
   void runSteadyStatePhase(double commandsPerSecond, Duration duration, List<String> leaders)
       throws IOException, InterruptedException {
     ThreadSample start = sampler.takeThreadSample();
-    List<Scrape> startScrapes = sampler.listLatestScrapes();
+    List<Scrape> startScrapes = listScrapes();
     runPhase(WorldReport.STEADY_STATE_PHASE, commandsPerSecond, 1, duration, PhasePlan.NONE);
     steadyStateThreadUsage = sampler.takeThreadSample().computeUsageSince(start, leaders);
-    steadyStateNodes = NodeInterval.computeBetween(startScrapes, sampler.listLatestScrapes());
+    steadyStateNodes = NodeInterval.computeBetween(startScrapes, listScrapes());
     normalMillis = NormalLatency.computeNormalMillis(measurements.getLast().summarizeIntervals());
   }
 
@@ -121,12 +123,12 @@ final class PhaseRunner {
     var statistics =
         new CommandStatistics(
             hotObject, plan.failedObjects(), List.of(timeline.getLatencies(), intervals));
-    generator.setLoad(commandsPerSecond, burstFactor, statistics);
+    generators.setLoad(commandsPerSecond, burstFactor, statistics);
     var measurement =
         new Measurement(
             name, timeline.getElapsedSeconds(), statistics, intervals, sampler.takeSample());
     measurements.add(measurement);
-    List<Scrape> startScrapes = sampler.listLatestScrapes();
+    List<Scrape> startScrapes = listScrapes();
     try {
       plan.action().run(statistics);
       RecoveryMeter meter = statistics.getRecoveryMeter();
@@ -134,7 +136,7 @@ final class PhaseRunner {
         sampler.takeSample();
         measurement.failoverSteps =
             FailoverSteps.compute(
-                NodeInterval.computeBetween(startScrapes, sampler.listLatestScrapes()),
+                NodeInterval.computeBetween(startScrapes, listScrapes()),
                 meter.computeSignalSeconds());
       }
       while (endNanos - System.nanoTime() > 2 * PROGRESS_INTERVAL_NANOS) {
@@ -144,7 +146,7 @@ final class PhaseRunner {
       Polling.sleepUntil(endNanos);
     } finally {
       // Commands until the next phase starts are checked and appear in the timeline only.
-      generator.setLoad(
+      generators.setLoad(
           commandsPerSecond,
           1,
           new CommandStatistics(null, Set.of(), List.of(timeline.getLatencies())));
@@ -225,9 +227,15 @@ final class PhaseRunner {
     return measurements.stream().map(this::summarizePhase).toList();
   }
 
+  private List<Scrape> listScrapes() {
+    return Stream.concat(sampler.listLatestScrapes().stream(), generators.readMetrics().stream())
+        .toList();
+  }
+
   private void advanceMeasurement(Measurement measurement) {
     Sample previous = measurement.end;
     measurement.end = sampler.takeSample();
+    generators.collectStatistics();
     ClusterUsage usage = ClusterUsage.computeBetween(previous, measurement.end);
     RecoveryMeter.Recovery recovery = measurement.statistics.getRecoveryMeter().summarize();
     progress.accept(

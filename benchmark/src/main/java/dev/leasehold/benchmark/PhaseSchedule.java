@@ -2,6 +2,7 @@ package dev.leasehold.benchmark;
 
 import dev.leasehold.benchmark.FaultInjector.Failure;
 import dev.leasehold.benchmark.access.TargetCluster;
+import dev.leasehold.benchmark.generator.GeneratorGroup;
 import dev.leasehold.benchmark.load.CommandStatistics;
 import dev.leasehold.benchmark.workload.Workload;
 import java.io.IOException;
@@ -20,7 +21,7 @@ import java.util.concurrent.TimeUnit;
 record PhaseSchedule(
     WorldOptions options,
     TargetCluster cluster,
-    Workload.Run run,
+    GeneratorGroup generators,
     WorldInstaller installer,
     FaultInjector injector,
     PhaseRunner runner) {
@@ -101,7 +102,7 @@ record PhaseSchedule(
       case STORE_SILENCE -> failNodes(fault, List.of(injector.selectLeader()), Failure.SILENCE);
       case STORE_AND_WORKERS_KILL -> {
         List<String> nodeNames = new ArrayList<>(List.of(injector.selectLeader()));
-        nodeNames.addAll(injector.selectWorkers(Math.ceilDiv(cluster.getGatewayUrls().size(), 10)));
+        nodeNames.addAll(injector.selectWorkers(Math.ceilDiv(cluster.listWorkers().size(), 10)));
         failNodes(fault, nodeNames, Failure.KILL);
       }
       case HOT_SWAP -> runFault(fault, options.faultDuration(), new PhasePlan(this::swapScripts));
@@ -119,14 +120,14 @@ record PhaseSchedule(
       }
       case AUCTION_PEAK -> {
         Thread.sleep(GAP_BEFORE_FAULT);
-        run.setPeak(true);
+        generators.setPeak(true);
         runner.runPhase(
             fault.toString(),
             getRate() * (1 + Workload.PEAK_PERCENTAGE / 100),
             1,
             options.faultDuration(),
             PhasePlan.NONE);
-        run.setPeak(false);
+        generators.setPeak(false);
         runRepair(fault.toString(), options.repairDuration(), PhasePlan.NONE);
       }
     }

@@ -3,24 +3,24 @@ package dev.leasehold.benchmark;
 import dev.leasehold.benchmark.access.TargetCluster;
 import dev.leasehold.benchmark.breakdown.HardwareLimit;
 import dev.leasehold.benchmark.breakdown.NodeInterval;
+import dev.leasehold.benchmark.generator.GeneratorGroup;
+import dev.leasehold.benchmark.generator.GeneratorSource;
 import dev.leasehold.benchmark.load.LatencySummary;
 import dev.leasehold.benchmark.load.LoadGenerator;
 import dev.leasehold.benchmark.load.Parallel;
-import dev.leasehold.benchmark.load.SocketProvider;
 import dev.leasehold.benchmark.load.Violations;
 import dev.leasehold.benchmark.measure.ClusterSampler;
 import dev.leasehold.benchmark.measure.Scrape;
 import dev.leasehold.benchmark.measure.TickStatus;
 import dev.leasehold.benchmark.measure.TimelineRecorder;
+import dev.leasehold.benchmark.workload.Effects;
 import dev.leasehold.benchmark.workload.ObjectReader;
 import dev.leasehold.benchmark.workload.SnapshotVerifier;
 import dev.leasehold.benchmark.workload.Workload;
 import dev.leasehold.benchmark.workload.WorldSnapshot;
-import dev.leasehold.transport.machine.Polling;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -33,7 +33,6 @@ import java.util.function.Supplier;
  */
 public final class WorldBenchmark {
   private static final double MAX_HELD_DELAY_MILLIS = 1000;
-  private static final Duration EVENT_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(3);
   private static final int TOKEN_CONCURRENCY = 64;
 
@@ -63,7 +62,7 @@ public final class WorldBenchmark {
     installer = new WorldInstaller(cluster, workload);
     sampler = new ClusterSampler(cluster);
     injector = new FaultInjector(cluster, sampler, tickingObjects, violations);
-    reader = new BatchReader(cluster.getApi(), workload.getHotObject());
+    reader = new BatchReader(cluster.getApi(), workload.listLargeObjects());
   }
 
   /** A failure after the start of the load is returned in the report, with the figures so far. */
@@ -72,23 +71,27 @@ public final class WorldBenchmark {
         .flatMap(fault -> fault.nodeNames().stream())
         .filter(name -> !WorldOptions.ExternalFault.ROLES.contains(name))
         .forEach(cluster::getRunningNode);
-    long workerCount =
-        cluster.getRunningNodes().stream().filter(TargetCluster.Node::isWorker).count();
+    long workerCount = cluster.listWorkers().size();
     int shardCount = cluster.getApi().listShardLeaders().size();
-    try (SocketProvider sockets = createSocketProvider();
-        var generator = new LoadGenerator(sockets)) {
+    try (var source =
+            new GeneratorSource(
+                options.generatorCount(), options.remoteGenerators(), cluster.getAuthorityFile());
+        var generators = new GeneratorGroup(source, options.definition(), workload, violations)) {
       var tokens = CompletableFuture.supplyAsync(this::createTokens, Thread::startVirtualThread);
-      Duration importDuration = installer.installWorld(tickingObjects.size(), progress);
+      Duration importDuration =
+          installer.installWorld(
+              tickingObjects.size(), options.definition().usesPartitionKeys(), progress);
       WorldSnapshot before = readIdleWorld();
-      Workload.Run run =
-          workload.startRun(before, tokens.join(), new SplittableRandom(options.seed()));
-      progress.accept("Connecting " + workload.getPlayerCount() + " players");
-      generator.connectClients(
-          run.getPlayers(), cluster::getGatewayUrls, options.seed(), violations);
-      sampler.setGeneratorProcesses(sockets.listProcesses());
-
+      progress.accept(
+          "Connecting %d players from %d generators"
+              .formatted(workload.getPlayerCount(), options.generatorCount()));
+      cluster.setGatewayListener(generators::setGatewayUrls);
+      generators.connectPlayers(before, tokens.join(), options.seed());
+      sampler.setGeneratorProcesses(source.listProcesses());
+      double clockUncertaintyMillis = 0;
       var timeline = new TimelineRecorder(sampler);
-      var runner = new PhaseRunner(generator, sampler, timeline, workload.getHotObject(), progress);
+      var runner =
+          new PhaseRunner(generators, sampler, timeline, workload.getHotObject(), progress);
       boolean isOnSchedule = false;
       LatencySummary idleChain = null;
       HardwareLimit limit = null;
@@ -98,9 +101,14 @@ public final class WorldBenchmark {
         injector.waitForTickingObjects();
         tickWindow.markAllTicking();
         sampler.expectTicks((double) tickingObjects.size() / TickWindow.TICK_INTERVAL.toSeconds());
-        new PhaseSchedule(options, cluster, run, installer, injector, runner).runPhases();
+        new PhaseSchedule(options, cluster, generators, installer, injector, runner).runPhases();
         timeline.stopSampling();
-        generator.drainCommands();
+        clockUncertaintyMillis = generators.measureClockUncertaintyMillis();
+        try {
+          generators.drainCommands();
+        } finally {
+          generators.collectStatistics();
+        }
         Supplier<LatencySummary> observeInterval =
             () -> sampler.measureTickLateness(TickWindow.TICK_INTERVAL);
         TickStatus tickStatus =
@@ -113,7 +121,7 @@ public final class WorldBenchmark {
               "Ticks after the catch-up: "
                   + TickStatus.waitForCatchUp(tickingObjects.size(), maxBacklog, observeInterval));
         }
-        verifyWorld(before, run, tickWindow);
+        verifyWorld(before, generators, tickWindow);
         sampler.takeSample();
         List<Scrape> idleScrapes = sampler.listLatestScrapes();
         idleChain = IdleChain.measureLatency(cluster, violations);
@@ -130,11 +138,13 @@ public final class WorldBenchmark {
       verifyRefusals(phases);
       return new WorldReport(
           options.description(),
-          options.scale(),
+          options.definition().scale(),
           options.seed(),
           Runtime.getRuntime().availableProcessors(),
           workerCount,
           shardCount,
+          options.generatorCount(),
+          clockUncertaintyMillis,
           workload.getStoredCount(),
           tickingObjects.size(),
           workload.getPlayerCount(),
@@ -152,12 +162,6 @@ public final class WorldBenchmark {
     }
   }
 
-  private SocketProvider createSocketProvider() throws IOException {
-    return options.relays() == null
-        ? SocketProvider.createLocal(workload.getPlayerCount(), cluster.getAuthorityFile())
-        : SocketProvider.createRemote(options.relays());
-  }
-
   private List<String> createTokens() {
     String[] tokens = new String[workload.getPlayerCount()];
     Parallel.forEachIndex(
@@ -171,10 +175,10 @@ public final class WorldBenchmark {
   private WorldSnapshot readIdleWorld() throws IOException, InterruptedException {
     progress.accept("Reading " + tickingObjects.size() + " objects");
     cluster.getAdminClient().waitUntilIdle(IDLE_TIMEOUT);
-    return new WorldSnapshot(tickingObjects, reader);
+    return WorldSnapshot.readObjects(tickingObjects, reader);
   }
 
-  private void verifyWorld(WorldSnapshot before, Workload.Run run, TickWindow tickWindow)
+  private void verifyWorld(WorldSnapshot before, GeneratorGroup generators, TickWindow tickWindow)
       throws IOException, InterruptedException {
     tickWindow.pauseTicks();
     Duration clockShift = tickWindow.measureClockShift();
@@ -185,15 +189,15 @@ public final class WorldBenchmark {
               + " ms, so tick counts may be outside their expected range");
     }
     // Timers fire while ticks are paused, and the snapshot is not atomic.
-    run.waitForTimers();
+    generators.waitForTimers();
     WorldSnapshot after = readIdleWorld();
     var verifier = new SnapshotVerifier(before, after, violations);
     verifier.verifyTicks(tickWindow.getMinTickCount(), tickWindow.getMaxTickCount());
     verifier.verifyMigrations(workload.getMigratedType(), installer.getStateVersion() - 1);
-    verifier.verifyAssets(workload.getItemCount(), run.getMovedItems(), reader);
+    Effects effects = generators.verifyPlayers(after);
+    verifier.verifyAssets(workload.getItemCount(), effects.movedItems(), reader);
     injector.verifyProbes(reader);
-    Polling.waitUntil(EVENT_TIMEOUT, () -> run.areEventsDelivered(after));
-    run.verifyState(after, violations);
+    workload.verifyEffects(before, after, effects, violations);
     progress.accept("Verified");
   }
 

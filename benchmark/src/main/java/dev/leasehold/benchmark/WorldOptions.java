@@ -1,6 +1,7 @@
 package dev.leasehold.benchmark;
 
-import dev.leasehold.benchmark.load.SocketProvider;
+import dev.leasehold.benchmark.generator.GeneratorSource;
+import dev.leasehold.benchmark.generator.WorkloadDefinition;
 import dev.leasehold.benchmark.workload.Workload;
 import java.time.Duration;
 import java.time.Instant;
@@ -11,18 +12,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * The parameters of one run of {@link WorldBenchmark}.
  *
+ * @param workload that of {@code definition}
  * @param description names the workload and the cluster's special settings in the report
- * @param scale the fraction of the reference world's objects and load
  * @param loadFactor multiplies the command rate alone
  * @param faultDuration the least time for which each fault is observed
  * @param repairDuration the least time for which the repair after it is observed
  * @param burstFactors each multiplies the command rate in one phase of {@link Fault#BURST}
- * @param relays null if this machine holds all sockets
+ * @param remoteGenerators null if the benchmark starts its generators itself
  */
 public record WorldOptions(
+    WorkloadDefinition definition,
     Workload workload,
     String description,
-    double scale,
     double loadFactor,
     long seed,
     Duration warmUp,
@@ -32,7 +33,8 @@ public record WorldOptions(
     Duration faultDuration,
     Duration repairDuration,
     List<Double> burstFactors,
-    SocketProvider.@Nullable RemoteRelays relays) {
+    int generatorCount,
+    GeneratorSource.@Nullable Remote remoteGenerators) {
 
   /** A failure of nodes that the user causes at {@code time}, such as on other machines. */
   public record ExternalFault(List<String> nodeNames, Instant time) {

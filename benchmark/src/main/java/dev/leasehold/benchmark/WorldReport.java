@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The figures of one run of {@link WorldBenchmark}.
  *
+ * @param clockUncertaintyMillis of the generator that knew the coordinator's time least well
  * @param normalMillis the highest p99 that {@link Phase#secondsToNormal} accepts
  * @param threadUsage the CPU use of the steady-state phase, by group of nodes
  * @param idleChain the latency of a chain of five objects after the load; null if the run failed
@@ -30,6 +31,8 @@ public record WorldReport(
     int coreCount,
     long workerCount,
     int shardCount,
+    int generatorCount,
+    double clockUncertaintyMillis,
     int storedObjectCount,
     int tickingObjectCount,
     int connectionCount,

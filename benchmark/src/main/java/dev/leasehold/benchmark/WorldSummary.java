@@ -6,6 +6,7 @@ import dev.leasehold.benchmark.load.LatencySummary;
 import dev.leasehold.benchmark.load.LoadGenerator;
 import dev.leasehold.benchmark.load.Violations;
 import dev.leasehold.benchmark.measure.ClusterUsage;
+import dev.leasehold.benchmark.measure.Scrape;
 import dev.leasehold.benchmark.measure.ThreadSample.ThreadUsage;
 import java.util.List;
 import java.util.Locale;
@@ -194,14 +195,16 @@ public final class WorldSummary {
       appendText("; idle chain of 5: p50 %.1f", report.idleChain().p50Millis());
     }
     appendText(
-        "%nCPU %.2f cores (workers %.2f, stores %.2f), %.1f us/turn; steal %.2f, idle %.1f; generator %.2f, adds p50 %.1f, p99 %.1f%n",
+        "%nCPU %.2f cores (workers %.2f, stores %.2f), %.1f us/turn; steal %.2f, idle %.1f; %d generators %.2f, clocks within %.1f, add p50 %.1f, p99 %.1f%n",
         usage.sumCores(),
         usage.workerCores(),
         usage.storeCores(),
         1e6 * usage.sumCores() / usage.turnsPerSecond(),
         usage.stealCores(),
         usage.idleCores(),
-        usage.generatorCores(),
+        report.generatorCount(),
+        report.breakdown().sumRunningCores(Scrape.GENERATOR_ROLE),
+        report.clockUncertaintyMillis(),
         steadyState.generatorDelay().p50Millis(),
         steadyState.generatorDelay().p99Millis());
     appendText(

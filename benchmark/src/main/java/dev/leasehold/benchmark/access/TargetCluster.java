@@ -11,8 +11,12 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster under test: one that was started for the run, or one that was already running. */
@@ -34,10 +38,14 @@ public final class TargetCluster implements AutoCloseable {
   private final AdminClient admin;
   private final @Nullable Path authorityFile;
   private final ClusterApi api;
+  private Consumer<List<URI>> gatewayListener = _ -> {};
   private volatile List<Node> runningNodes = List.of();
 
-  /** Without the stopped workers: another program may listen on their ports. */
-  private volatile List<URI> gatewayUrls;
+  /** Without the stopped nodes: another program may listen on their ports. */
+  private volatile List<URI> apiUrls;
+
+  /** The URLs of the nodes that were ever seen to be separate gateways. */
+  private final Set<URI> separateGatewayUrls = ConcurrentHashMap.newKeySet();
 
   /** Also without the silent workers. */
   private volatile List<URI> answeringUrls;
@@ -54,8 +62,8 @@ public final class TargetCluster implements AutoCloseable {
     this.ownsNodes = ownsNodes;
     this.admin = admin;
     this.authorityFile = authorityFile;
-    gatewayUrls = admin.getUrls();
-    answeringUrls = gatewayUrls;
+    apiUrls = admin.getUrls();
+    answeringUrls = apiUrls;
     api = new ClusterApi(() -> answeringUrls, admin.getToken(), authorityFile);
     refreshNodes();
   }
@@ -126,7 +134,21 @@ public final class TargetCluster implements AutoCloseable {
 
   /** Returns the URLs to which players may send their tokens. They find silent ones themselves. */
   public List<URI> getGatewayUrls() {
-    return gatewayUrls;
+    return Collections.disjoint(admin.getUrls(), separateGatewayUrls)
+        ? apiUrls
+        : apiUrls.stream().filter(separateGatewayUrls::contains).toList();
+  }
+
+  /**
+   * Gives {@code listener} the result of {@link #getGatewayUrls} now, and before each change ends.
+   */
+  public synchronized void setGatewayListener(Consumer<List<URI>> listener) {
+    gatewayListener = listener;
+    listener.accept(getGatewayUrls());
+  }
+
+  public List<Node> listWorkers() {
+    return runningNodes.stream().filter(Node::isWorker).toList();
   }
 
   /** Returns the nodes that were running at the last refresh and have not been excluded since. */
@@ -151,7 +173,8 @@ public final class TargetCluster implements AutoCloseable {
   /** Also stops the players' new connections to a node that is about to end. */
   public synchronized void excludeStoppedNode(Node node) {
     excludeSilentNode(node);
-    gatewayUrls = gatewayUrls.stream().filter(url -> !url.equals(node.url())).toList();
+    apiUrls = apiUrls.stream().filter(url -> !url.equals(node.url())).toList();
+    gatewayListener.accept(getGatewayUrls());
   }
 
   /** Restarts the nodes that were killed, waits until all are ready, and ends all exclusions. */
@@ -191,12 +214,16 @@ public final class TargetCluster implements AutoCloseable {
     }
     runningNodes = nodes;
     List<URI> runningUrls = nodes.stream().map(Node::url).toList();
-    gatewayUrls =
+    apiUrls =
         admin.getUrls().stream()
             .distinct()
-            .filter(url -> local != null || gatewayUrls.contains(url) || runningUrls.contains(url))
+            .filter(url -> local != null || apiUrls.contains(url) || runningUrls.contains(url))
             .toList();
-    answeringUrls = gatewayUrls;
+    answeringUrls = apiUrls;
+    nodes.stream()
+        .filter(node -> node.role() == NodeRole.GATEWAY)
+        .forEach(node -> separateGatewayUrls.add(node.url()));
+    gatewayListener.accept(getGatewayUrls());
   }
 
   @Override

@@ -27,12 +27,14 @@ public final class NodeInterval {
   /** "leader", "follower", "worker", "gateway" or "generator". */
   final String role;
 
+  private final String host;
   private final double seconds;
   private final Map<String, List<Series>> latestByName;
   private final Map<String, List<Series>> increasesByName = new HashMap<>();
 
   private NodeInterval(Scrape start, Scrape end) {
     name = end.nodeName();
+    host = end.host();
     seconds = Math.max(1, end.timeNanos() - start.timeNanos()) / 1e9;
     latestByName = end.parseSeries().collect(Collectors.groupingBy(Series::name));
     Map<String, Double> startValues = new HashMap<>();
@@ -89,8 +91,7 @@ public final class NodeInterval {
 
   /** Returns null if the node exports nothing about its machine. */
   @Nullable String findHost() {
-    List<Series> cores = listLatest("leasehold_machine_cores");
-    return cores.isEmpty() ? null : cores.getFirst().getLabel("host");
+    return listLatest("leasehold_machine_cores").isEmpty() ? null : host;
   }
 
   /** Returns the cores that the node's threads used, or for which they waited in the run queue. */

@@ -77,7 +77,11 @@ public record SlowestNode(
                 String cause =
                     spread.nodeCount() > 1 && spread.last() < MIN_RATIO * spread.half()
                         ? "none: it is like its peers"
-                        : explainDelay(spread.lastNode(), nodes);
+                        : explainDelay(
+                            spread.lastNode(),
+                            nodes.stream()
+                                .filter(node -> delaysByNode.containsKey(node.name))
+                                .toList());
                 slowestNodes.add(new SlowestNode(role, stages, spread, cause));
               }
             });

@@ -63,6 +63,13 @@ public record TimeBreakdown(
     }
   }
 
+  public double sumRunningCores(String role) {
+    return threadPools.stream()
+        .filter(pool -> pool.role().equals(role))
+        .mapToDouble(ThreadPoolUsage::runningCores)
+        .sum();
+  }
+
   /** {@code nodes} and {@code generatorDelay} cover the steady-state phase. */
   public static TimeBreakdown create(
       @Nullable HardwareLimit limit,

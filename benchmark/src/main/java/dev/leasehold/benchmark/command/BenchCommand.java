@@ -10,11 +10,11 @@ import dev.leasehold.benchmark.WorldSummary;
 import dev.leasehold.benchmark.access.OtherInstallation;
 import dev.leasehold.benchmark.access.TargetCluster;
 import dev.leasehold.benchmark.breakdown.BreakdownMarkdown;
-import dev.leasehold.benchmark.load.SocketProvider;
+import dev.leasehold.benchmark.generator.GeneratorSource;
+import dev.leasehold.benchmark.generator.WorkloadDefinition;
 import dev.leasehold.benchmark.load.Violations;
-import dev.leasehold.benchmark.mesh.MeshWorkload;
+import dev.leasehold.benchmark.workload.Partition;
 import dev.leasehold.benchmark.workload.Workload;
-import dev.leasehold.benchmark.world.WorldWorkload;
 import dev.leasehold.cli.ClusterOptions;
 import dev.leasehold.cli.ExtensionCommand;
 import dev.leasehold.cli.Installation;
@@ -43,15 +43,11 @@ import picocli.CommandLine.Option;
       CounterBenchCommand.class,
       FeatureBenchCommand.class,
       PlotCommand.class,
-      RelayCommand.class,
+      GeneratorCommand.class,
       StoreBenchCommand.class
     })
 public final class BenchCommand implements ExtensionCommand {
-  /** The value of --workload. */
-  enum WorkloadName {
-    WORLD,
-    MESH
-  }
+  private static final int MAX_GENERATOR_COUNT = 200;
 
   @Option(
       names = "--workload",
@@ -59,7 +55,7 @@ public final class BenchCommand implements ExtensionCommand {
       defaultValue = "world",
       description =
           "world: the example game. mesh: the same size without locality. Default: ${DEFAULT-VALUE}.")
-  private WorkloadName workloadName = WorkloadName.WORLD;
+  private WorkloadDefinition.Name workloadName = WorkloadDefinition.Name.WORLD;
 
   @Option(
       names = "--scale",
@@ -130,12 +126,20 @@ public final class BenchCommand implements ExtensionCommand {
   private @Nullable Path installationDirectory;
 
   @Option(
-      names = "--relays",
+      names = "--generators",
       paramLabel = "N",
-      description = "Divide the players' connections among N processes of 'bench relay'.")
-  private int relayCount;
+      description =
+          "Divide the players among N processes: of 'bench generator' with --generator-address, and"
+              + " otherwise on this machine. Default: as many as the players' sockets need.")
+  private @Nullable Integer generatorCount;
 
-  @Mixin private final RelayOptions relayOptions = new RelayOptions();
+  @Option(
+      names = "--partition-keys",
+      description =
+          "Give the objects of each district a partition key. Players then travel between districts.")
+  private boolean usesPartitionKeys;
+
+  @Mixin private final GeneratorOptions generatorOptions = new GeneratorOptions();
   @Mixin private final FaultOptions faultOptions = new FaultOptions();
   @Mixin private final ClusterSizeOptions sizeOptions = new ClusterSizeOptions();
   @Mixin private final ClusterOptions clusterOptions = new ClusterOptions();
@@ -186,11 +190,26 @@ public final class BenchCommand implements ExtensionCommand {
   private WorldOptions createOptions() {
     BenchSupport.requireInRange("--scale", scale, 0.001, 10);
     BenchSupport.requireInRange("--load-factor", loadFactor, 0.01, 20);
-    BenchSupport.requireInRange("--relays", relayCount, 0, 100);
+    WorkloadDefinition definition = createDefinition();
+    Workload workload = definition.createWorkload();
+    int count =
+        Objects.requireNonNullElse(
+            generatorCount, GeneratorSource.computeDefaultCount(workload.getPlayerCount()));
+    BenchSupport.requireInRange(
+        "--generators",
+        count,
+        1,
+        Math.min(
+            MAX_GENERATOR_COUNT,
+            Math.ceilDiv(workload.getPlayerCount(), Partition.PLAYERS_PER_GROUP)));
+    if (generatorOptions.isSpecified() && generatorCount == null) {
+      throw new IllegalArgumentException(
+          "--generator-address and --generator-key-file need --generators");
+    }
     return new WorldOptions(
-        createWorkload(),
+        definition,
+        workload,
         describeRun(),
-        scale,
         loadFactor,
         seed,
         BenchSupport.parseSeconds("--warm-up", warmUpSeconds),
@@ -200,23 +219,24 @@ public final class BenchCommand implements ExtensionCommand {
         faultOptions.getFaultDuration(),
         faultOptions.getRepairDuration(),
         faultOptions.getBurstFactors(),
-        relayCount == 0
-            ? null
-            : new SocketProvider.RemoteRelays(
-                relayCount, relayOptions.getAddress(), relayOptions.getKeyFile()));
+        count,
+        generatorOptions.isSpecified()
+            ? new GeneratorSource.Remote(
+                generatorOptions.getAddress(), generatorOptions.getKeyFile())
+            : null);
   }
 
-  private Workload createWorkload() {
+  private WorkloadDefinition createDefinition() {
     BenchSupport.requireInRange("--small-objects", smallObjectCount, 0, 1_000_000_000);
-    if (workloadName != WorkloadName.WORLD && smallObjectCount > 0) {
-      throw new IllegalArgumentException("--small-objects needs --workload world");
+    if (workloadName != WorkloadDefinition.Name.WORLD
+        && (smallObjectCount > 0 || usesPartitionKeys)) {
+      throw new IllegalArgumentException(
+          "--small-objects and --partition-keys need --workload world");
     }
     int objectCount =
         Objects.requireNonNullElse(storedObjectCount, (int) Math.round(2_000_000 * scale));
-    return switch (workloadName) {
-      case WORLD -> new WorldWorkload(scale, objectCount, smallObjectCount);
-      case MESH -> new MeshWorkload(scale, objectCount);
-    };
+    return new WorkloadDefinition(
+        workloadName, scale, objectCount, smallObjectCount, usesPartitionKeys);
   }
 
   private String describeRun() {
@@ -224,6 +244,7 @@ public final class BenchCommand implements ExtensionCommand {
     return "Workload "
         + workloadName.name().toLowerCase(Locale.ROOT)
         + (installationDirectory == null ? "" : " on " + installationDirectory)
+        + (usesPartitionKeys ? " with partition keys" : "")
         + (usesTls ? ", TLS" : "")
         + (syncDelayMillis == null ? "" : ", syncs +" + syncDelayMillis + " ms");
   }

@@ -28,6 +28,13 @@ final class ClusterSizeOptions {
       description = "Shards. Default: as for 'cluster up'.")
   private @Nullable Integer shardCount;
 
+  @Option(
+      names = "--gateways",
+      paramLabel = "N",
+      defaultValue = "0",
+      description = "Gateway processes. Default: 0, so that clients connect to the workers.")
+  private int gatewayCount;
+
   /** Returns the same size as options of {@code cluster up}, which has its own default shards. */
   List<String> formatArguments(int defaultWorkerCount) {
     List<String> arguments = new ArrayList<>();
@@ -36,6 +43,9 @@ final class ClusterSizeOptions {
     if (shardCount != null) {
       arguments.add("--shards=" + shardCount);
     }
+    if (gatewayCount > 0) {
+      arguments.add("--gateways=" + gatewayCount);
+    }
     return arguments;
   }
 
@@ -43,6 +53,7 @@ final class ClusterSizeOptions {
     return new ClusterSize(
         Objects.requireNonNullElse(workerCount, defaultWorkerCount),
         storeCount,
-        Objects.requireNonNullElse(shardCount, ClusterSize.getDefaultShardCount(storeCount)));
+        Objects.requireNonNullElse(shardCount, ClusterSize.getDefaultShardCount(storeCount)),
+        gatewayCount);
   }
 }

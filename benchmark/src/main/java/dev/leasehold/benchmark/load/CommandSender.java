@@ -33,10 +33,11 @@ public final class CommandSender implements AutoCloseable {
       String token,
       @Nullable Path authorityFile,
       Violations violations)
-      throws IOException, InterruptedException {
-    generator = new LoadGenerator(SocketProvider.createDirect(THREAD_COUNT, authorityFile));
+      throws IOException {
+    generator = new LoadGenerator(THREAD_COUNT, authorityFile);
     generator.connectClients(
         Collections.nCopies(CONNECTION_COUNT, new QueueClient(token)),
+        /* earlierClientCount= */ 0,
         gatewayUrls,
         /* seed= */ 0,
         violations);

@@ -1,7 +1,9 @@
 package dev.leasehold.benchmark.load;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -13,6 +15,33 @@ import org.jspecify.annotations.Nullable;
 
 /** The outcomes of the commands that fell due during one phase of a run. Thread-safe. */
 public final class CommandStatistics {
+  /** What a generator needs to keep the statistics of a phase for the coordinator. */
+  public record Definition(
+      @Nullable String hotObject,
+      Set<String> failedObjects,
+      List<LatencyTimeline.Intervals> timelines) {
+    public CommandStatistics createStatistics(ReferenceClock clock) {
+      return new CommandStatistics(
+          hotObject,
+          failedObjects,
+          timelines.stream()
+              .map(
+                  intervals ->
+                      new LatencyTimeline(
+                          clock.convertToLocalNanos(intervals.originNanos()),
+                          Duration.ofNanos(intervals.intervalNanos())))
+              .toList());
+    }
+  }
+
+  /** What a generator has recorded since its previous increment. Histograms are encoded. */
+  public record Increment(
+      Map<String, byte[]> latenciesByMethod,
+      List<byte[]> otherLatencies,
+      List<Map<Long, byte[]>> timelines,
+      Map<String, Long> outcomeCounts,
+      Map<String, Long> recoveryNanosByPart) {}
+
   private final Map<String, LatencySummary.Recorder> recordersByMethod = new ConcurrentHashMap<>();
   private final LatencySummary.Recorder unaffectedRecorder = new LatencySummary.Recorder();
   private final Map<String, LongAdder> outcomeCounts = new ConcurrentHashMap<>();
@@ -43,6 +72,44 @@ public final class CommandStatistics {
     this.timelines = timelines;
   }
 
+  public Definition getDefinition() {
+    return new Definition(
+        hotObject, failedObjects, timelines.stream().map(LatencyTimeline::getIntervals).toList());
+  }
+
+  /** Removes and returns everything that was recorded. */
+  public Increment drainIncrement() {
+    Map<String, Long> counts = new HashMap<>();
+    outcomeCounts.forEach((outcome, count) -> counts.put(outcome, count.sumThenReset()));
+    return new Increment(
+        LatencySummary.Recorder.drainAll(recordersByMethod),
+        listOtherRecorders().stream().map(LatencySummary.Recorder::drainEncoded).toList(),
+        timelines.stream().map(LatencyTimeline::drainEncoded).toList(),
+        counts,
+        recoveryMeter.getElapsedNanosByPart());
+  }
+
+  /** {@code increment} comes from statistics with the same {@link Definition}. */
+  public void addIncrement(Increment increment) {
+    LatencySummary.Recorder.addAll(recordersByMethod, increment.latenciesByMethod());
+    for (int index = 0; index < increment.otherLatencies().size(); index++) {
+      listOtherRecorders().get(index).addEncoded(increment.otherLatencies().get(index));
+    }
+    for (int index = 0; index < timelines.size(); index++) {
+      timelines.get(index).addEncoded(increment.timelines().get(index));
+    }
+    increment
+        .outcomeCounts()
+        .forEach(
+            (outcome, count) ->
+                outcomeCounts.computeIfAbsent(outcome, _ -> new LongAdder()).add(count));
+    recoveryMeter.addElapsedNanos(increment.recoveryNanosByPart());
+  }
+
+  private List<LatencySummary.Recorder> listOtherRecorders() {
+    return List.of(unaffectedRecorder, hotObjectRecorder, eventRecorder, generatorRecorder);
+  }
+
   public RecoveryMeter getRecoveryMeter() {
     return recoveryMeter;
   }
@@ -64,7 +131,7 @@ public final class CommandStatistics {
     return adminRecorder.summarize();
   }
 
-  /** Summarizes the time that the generator and its relays add to a command. */
+  /** Summarizes the time that the generator adds to a command. */
   public LatencySummary summarizeGeneratorDelay() {
     return generatorRecorder.summarize();
   }
@@ -75,7 +142,7 @@ public final class CommandStatistics {
     recordersByMethod.forEach(
         (method, recorder) -> {
           if (methodFilter.test(method)) {
-            total.addAll(recorder);
+            recorder.addTo(total);
           }
         });
     return total.summarize();

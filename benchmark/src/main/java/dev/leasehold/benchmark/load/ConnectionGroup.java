@@ -57,7 +57,7 @@ final class ConnectionGroup implements SocketPool.Listener {
       Supplier<List<URI>> gatewayUrls,
       RandomGenerator arrivalRandom,
       Violations violations)
-      throws IOException, InterruptedException {
+      throws IOException {
     this.loop = loop;
     this.arrivalRandom = arrivalRandom;
     // Call IDs come from the environment's source, so it must differ between runs with one seed.

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A pool whose sockets belong to this process. */
+/** A pool of real sockets. */
 final class DirectSocketPool implements SocketPool {
   private static final Logger LOGGER = LoggerFactory.getLogger(DirectSocketPool.class);
   private static final int MAX_MESSAGE_BYTES = 1 << 20;

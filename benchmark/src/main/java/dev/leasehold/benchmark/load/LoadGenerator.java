@@ -4,6 +4,7 @@ import dev.leasehold.transport.machine.Polling;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** An open-loop load generator with one WebSocket connection per client. */
 public final class LoadGenerator implements AutoCloseable {
@@ -42,36 +44,41 @@ public final class LoadGenerator implements AutoCloseable {
   private static final Duration QUEUE_DRAIN_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration REPLY_TIMEOUT = Duration.ofMinutes(2);
 
-  private final SocketProvider sockets;
+  private final int threadCount;
+  private final @Nullable Path authorityFile;
   private final EventLoopGroup loops;
   private final List<ConnectionGroup> groups = new ArrayList<>();
 
-  public LoadGenerator(SocketProvider sockets) {
-    this.sockets = sockets;
-    loops = NettySupport.createGroup(sockets.getPoolCount());
+  /** {@code authorityFile} is the certificate to trust in place of the system's. */
+  public LoadGenerator(int threadCount, @Nullable Path authorityFile) {
+    this.threadCount = threadCount;
+    this.authorityFile = authorityFile;
+    loops = NettySupport.createGroup(threadCount);
   }
 
   /**
    * Returns once every client is connected.
    *
+   * @param earlierClientCount the clients of earlier partitions, which selects the first gateway
    * @param gatewayUrls is asked before each connection for the distinct gateways that may be used
    */
   public void connectClients(
       List<? extends SimulatedClient> clients,
+      int earlierClientCount,
       Supplier<List<URI>> gatewayUrls,
       long seed,
       Violations violations)
-      throws IOException, InterruptedException {
+      throws IOException {
     var random = new SplittableRandom(seed);
-    int groupCount = Math.min(sockets.getPoolCount(), clients.size());
+    int groupCount = Math.min(threadCount, clients.size());
     for (int index = 0; index < groupCount; index++) {
       int firstClientIndex = clients.size() * index / groupCount;
       var group =
           new ConnectionGroup(
               loops.next(),
-              firstClientIndex,
+              earlierClientCount + firstClientIndex,
               System::nanoTime,
-              sockets::createPool,
+              (loop, listener) -> new DirectSocketPool(loop, authorityFile, listener),
               gatewayUrls,
               random.split(),
               violations);
@@ -115,7 +122,6 @@ public final class LoadGenerator implements AutoCloseable {
   }
 
   private boolean matchesAllConnections(Predicate<ClientConnection> filter) {
-    sockets.requireConnectedRelays();
     return groups.stream().allMatch(group -> group.countConnections(filter.negate()) == 0);
   }
 

@@ -45,24 +45,55 @@ public final class RecoveryMeter {
     }
   }
 
+  /** Learns of the times that the generators' meters need. It must not block. */
+  public interface Listener {
+    void onSignal(long timeNanos);
+
+    void onAvailable(long elapsedNanos);
+  }
+
   private record Signal(long timeNanos, String subject) {}
 
   private final Map<String, Long> elapsedNanosByPart = new ConcurrentHashMap<>();
   private volatile @Nullable Signal signal;
   private volatile @Nullable Probes probes;
+  private volatile @Nullable Listener listener;
 
   /** The time from the signal to {@link #markAvailable}. */
   private volatile long unavailableNanos = Long.MAX_VALUE;
 
+  public void setListener(Listener newListener) {
+    listener = newListener;
+  }
+
   /** Starts the measurement. {@code subject} says what failed, such as "15000 objects". */
   public void markSignal(String subject, long timeNanos) {
     signal = new Signal(timeNanos, subject);
+    if (listener != null) {
+      listener.onSignal(timeNanos);
+    }
   }
 
   /** Like {@link #markPart}. Commands that fall due later no longer count as stalled. */
   public void markAvailable(String part, long timeNanos) {
     unavailableNanos = timeNanos - requireNonNull(signal).timeNanos();
     markPart(part, timeNanos);
+    if (listener != null) {
+      listener.onAvailable(unavailableNanos);
+    }
+  }
+
+  /** Applies {@link Listener#onAvailable} to a generator's meter. */
+  public void setUnavailableNanos(long elapsedNanos) {
+    unavailableNanos = elapsedNanos;
+  }
+
+  Map<String, Long> getElapsedNanosByPart() {
+    return Map.copyOf(elapsedNanosByPart);
+  }
+
+  void addElapsedNanos(Map<String, Long> nanosByPart) {
+    nanosByPart.forEach((part, nanos) -> elapsedNanosByPart.merge(part, nanos, Math::max));
   }
 
   /** Records that {@code part} of the recovery lasted at least until {@code timeNanos}. */

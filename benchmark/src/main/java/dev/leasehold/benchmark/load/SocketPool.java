@@ -21,8 +21,7 @@ interface SocketPool {
 
   /** Creates a pool that reports to {@code listener} on {@code loop}. */
   interface Factory {
-    SocketPool createPool(EventLoop loop, Listener listener)
-        throws IOException, InterruptedException;
+    SocketPool createPool(EventLoop loop, Listener listener) throws IOException;
   }
 
   /** Causes one {@link Listener#onEcho}, which passes through the same queues as a message. */

@@ -5,22 +5,22 @@ import java.util.function.Predicate;
 
 /**
  * One client's position in an object's events, which it keeps across connections. The data of each
- * event must have {@code sentMicros}: the {@link #getClockMicros} of the command that caused it.
+ * event must have {@code sentMicros}: the {@link ReferenceClock} time of the command that caused
+ * it.
  */
 public final class Subscription {
   private final String object;
+  private final ReferenceClock clock;
   private final Predicate<JsonNode> eventCheck;
   private volatile long position;
 
   /** {@code eventCheck} gets each event's whole message, and returns whether it is correct. */
-  public Subscription(String object, long position, Predicate<JsonNode> eventCheck) {
+  public Subscription(
+      String object, long position, ReferenceClock clock, Predicate<JsonNode> eventCheck) {
     this.object = object;
     this.position = position;
+    this.clock = clock;
     this.eventCheck = eventCheck;
-  }
-
-  public static long getClockMicros() {
-    return System.nanoTime() / 1000;
   }
 
   public String getObject() {
@@ -53,7 +53,7 @@ public final class Subscription {
     if (gap == null) {
       position = firstNumber;
       statistics.recordEvent(
-          1000 * (getClockMicros() - message.path("data").path("sentMicros").longValue()));
+          1000 * (clock.getTimeMicros() - message.path("data").path("sentMicros").longValue()));
     } else {
       position = gap.path("to").longValue();
       statistics.countOutcome(LoadGenerator.EVENT_GAP);

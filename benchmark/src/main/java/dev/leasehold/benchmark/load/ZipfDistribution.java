@@ -8,10 +8,18 @@ public final class ZipfDistribution {
   private final double[] cumulativeWeights;
 
   public ZipfDistribution(int size, double exponent) {
+    this(size, exponent, 1);
+  }
+
+  /**
+   * Gives the weight of each rank to {@code rankWidth} consecutive ones. A world that is so many
+   * times larger then has more hot objects, instead of hotter ones.
+   */
+  public ZipfDistribution(int size, double exponent, double rankWidth) {
     cumulativeWeights = new double[size];
     double sum = 0;
     for (int rank = 0; rank < size; rank++) {
-      sum += Math.pow(rank + 1.0, -exponent);
+      sum += Math.pow(Math.floor(rank / rankWidth) + 1, -exponent);
       cumulativeWeights[rank] = sum;
     }
   }

@@ -9,7 +9,6 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -51,12 +50,9 @@ public final class ClusterSampler {
     dueTicksPerSecond = ticksPerSecond;
   }
 
-  /** Returns the metrics of the nodes that answered in the latest sample, and this process's. */
+  /** Returns the metrics of the nodes that answered in the latest sample. */
   public synchronized List<Scrape> listLatestScrapes() {
-    List<Scrape> scrapes = new ArrayList<>(latestScrapesByName.values());
-    scrapes.add(
-        new Scrape("bench", Scrape.GENERATOR_ROLE, System.nanoTime(), Scrape.readOwnMetrics()));
-    return scrapes;
+    return List.copyOf(latestScrapesByName.values());
   }
 
   /** One sample is taken at a time, so that a lower counter proves a restart. */
@@ -134,7 +130,9 @@ public final class ClusterSampler {
               metricsByNode.merge(node, parseMetrics(node, response.body()), this::replaceMetrics);
               String role = node.role().getLabel();
               latestScrapesByName.put(
-                  node.name(), new Scrape(node.name(), role, System.nanoTime(), response.body()));
+                  node.name(),
+                  new Scrape(
+                      node.name(), role, node.url().getHost(), System.nanoTime(), response.body()));
               return answeringNodes.add(node);
             });
   }

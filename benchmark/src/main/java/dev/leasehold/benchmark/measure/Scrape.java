@@ -6,8 +6,12 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 
-/** The metrics of one node or load generator at one time, in the Prometheus text format. */
-public record Scrape(String nodeName, String role, long timeNanos, String text) {
+/**
+ * The metrics of one node or load generator at one time, in the Prometheus text format.
+ *
+ * @param host the name or address by which the benchmark knows the machine
+ */
+public record Scrape(String nodeName, String role, String host, long timeNanos, String text) {
   /** The role of the benchmark's own processes. */
   public static final String GENERATOR_ROLE = "generator";
 

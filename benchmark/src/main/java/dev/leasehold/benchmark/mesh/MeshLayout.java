@@ -1,6 +1,7 @@
 package dev.leasehold.benchmark.mesh;
 
 import dev.leasehold.benchmark.load.ZipfDistribution;
+import dev.leasehold.benchmark.workload.Partition;
 import dev.leasehold.benchmark.workload.Workload;
 import java.util.random.RandomGenerator;
 
@@ -11,7 +12,7 @@ import java.util.random.RandomGenerator;
 final class MeshLayout {
   static final int ITEMS_PER_PLAYER = 5;
 
-  private static final int PLAYERS_PER_CHANNEL = 5;
+  private static final int PLAYERS_PER_CHANNEL = Partition.PLAYERS_PER_GROUP;
 
   /** A prime, so that the crowd is spread over all gateways. It has 2,106 players at scale 1. */
   private static final int CROWD_STRIDE = 19;
@@ -24,6 +25,9 @@ final class MeshLayout {
   /** The least popular entities have several MB of state each. */
   final int largeEntityCount;
 
+  /** See {@link Workload#computeRankWidth}. */
+  final double rankWidth;
+
   private final ZipfDistribution popularity;
 
   MeshLayout(double scale, int storedObjectCount) {
@@ -32,11 +36,49 @@ final class MeshLayout {
     entityCount = tickingCount - playerCount - Math.ceilDiv(playerCount, PLAYERS_PER_CHANNEL) - 1;
     dormantCount = Math.max(0, storedObjectCount - tickingCount - ITEMS_PER_PLAYER * playerCount);
     largeEntityCount = (int) Math.max(1, Math.round(4 * scale));
-    popularity = new ZipfDistribution(entityCount, Workload.ZIPF_EXPONENT);
+    rankWidth = Workload.computeRankWidth(scale);
+    popularity = new ZipfDistribution(entityCount, Workload.ZIPF_EXPONENT, rankWidth);
   }
 
   int getHotEntity() {
     return playerCount;
+  }
+
+  /** Draws one of the entities that are as popular as the hot one. */
+  int drawHotEntity(RandomGenerator random) {
+    return getHotEntity() + (rankWidth == 1 ? 0 : random.nextInt((int) Math.ceil(rankWidth)));
+  }
+
+  /** Returns whether players of any partition use the object: an entity, or the crowd's channel. */
+  boolean isShared(int index) {
+    return index >= playerCount && index <= getCrowdChannel();
+  }
+
+  /** Returns the partition that checks the order of all accesses to a shared object. */
+  static int getCheckingPartition(int index, int partitionCount) {
+    return index % partitionCount;
+  }
+
+  /** Returns whether the models of {@code partition} need the object's count of writes. */
+  boolean isCheckedBy(Partition partition, int index) {
+    if (isShared(index)) {
+      return index == getCrowdChannel()
+          || getCheckingPartition(index, partition.count()) == partition.index();
+    }
+    int player = index < playerCount ? index : (index - getGroupChannel(0)) * PLAYERS_PER_CHANNEL;
+    return partition.containsPlayer(player, playerCount);
+  }
+
+  /** The inverse of {@link #formatId}. */
+  int parseId(String id) {
+    int firstIndex =
+        id.startsWith("entity/") ? playerCount : id.startsWith("channel/") ? getCrowdChannel() : 0;
+    return firstIndex + Workload.parseIndex(id);
+  }
+
+  /** Returns the only player that trades the item. */
+  static int getTrader(String itemId) {
+    return Workload.parseIndex(itemId) / ITEMS_PER_PLAYER;
   }
 
   int drawEntity(RandomGenerator random) {

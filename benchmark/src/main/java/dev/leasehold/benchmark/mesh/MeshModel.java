@@ -1,11 +1,14 @@
 package dev.leasehold.benchmark.mesh;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.leasehold.benchmark.load.ReferenceClock;
 import dev.leasehold.benchmark.load.Subscription;
 import dev.leasehold.benchmark.load.Violations;
-import dev.leasehold.benchmark.workload.ObjectSnapshot;
+import dev.leasehold.benchmark.workload.Effects;
+import dev.leasehold.benchmark.workload.Peers;
 import dev.leasehold.benchmark.workload.Workload;
 import dev.leasehold.benchmark.workload.WorldSnapshot;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -16,34 +19,55 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
 
-/** The effects that the commands of all players must have had. Thread-safe. */
+/** The effects that the commands of one partition's players must have had. Thread-safe. */
 final class MeshModel implements Workload.Run {
-  final MeshLayout layout;
+  static final String GOLD_CHANGES = "gold";
 
-  private final WorldSnapshot before;
+  private static final Duration FLUSH_INTERVAL = Duration.ofMillis(100);
+
+  final MeshLayout layout;
+  private final Peers peers;
   private final CounterModel[] counters;
+  private final AccessHistory history;
+  private final HistoryChecker checker;
   private final AtomicLongArray goldChanges;
   private final Set<String> movedItems = ConcurrentHashMap.newKeySet();
   private final List<Subscription> subscriptions = new ArrayList<>();
-  private final List<MeshPlayer> players = new ArrayList<>();
+  private final List<MeshPlayer> players;
   private volatile boolean isPeak;
 
-  MeshModel(MeshLayout layout, WorldSnapshot before, List<String> tokens, SplittableRandom random) {
+  MeshModel(
+      MeshLayout layout,
+      WorldSnapshot before,
+      Peers peers,
+      List<String> tokens,
+      SplittableRandom random) {
     this.layout = layout;
-    this.before = before;
+    this.peers = peers;
+    long[] initialCounts = new long[layout.tickingCount];
+    before.forEachObject(
+        (id, object) -> initialCounts[layout.parseId(id)] = object.getCounter("writeCount"));
     counters = new CounterModel[layout.tickingCount];
-    Arrays.setAll(counters, index -> new CounterModel(before.getObject(layout.formatId(index))));
+    Arrays.setAll(counters, index -> new CounterModel(initialCounts[index], !needsHistory(index)));
+    history = new AccessHistory(peers, System::nanoTime);
+    checker =
+        new HistoryChecker(layout, peers.getPartition().count(), index -> initialCounts[index]);
     goldChanges = new AtomicLongArray(layout.tickingCount);
     Map<String, String> holdersByItem = mapHolders(before);
-    for (int index = 0; index < tokens.size(); index++) {
-      players.add(
-          new MeshPlayer(
-              this,
-              index,
-              tokens.get(index),
-              new Trader(this, index, holdersByItem),
-              random.split()));
-    }
+    players =
+        peers
+            .getPartition()
+            .createPlayers(
+                layout.playerCount,
+                tokens,
+                random,
+                (player, token, playerRandom) ->
+                    new MeshPlayer(
+                        this,
+                        player,
+                        token,
+                        new Trader(this, player, holdersByItem),
+                        playerRandom));
   }
 
   @Override
@@ -57,8 +81,31 @@ final class MeshModel implements Workload.Run {
   }
 
   @Override
-  public Set<String> getMovedItems() {
-    return movedItems;
+  public Duration getFlushInterval() {
+    return FLUSH_INTERVAL;
+  }
+
+  @Override
+  public void flushMessages(boolean isLast) {
+    history.flushBatches(isLast);
+  }
+
+  @Override
+  public void receiveMessage(int senderIndex, byte[] message, Violations violations) {
+    checker.addBatch(senderIndex, AccessHistory.Batch.decode(message), violations);
+  }
+
+  @Override
+  public Effects getEffects() {
+    if (!checker.isComplete()) {
+      throw new IllegalStateException(
+          "The history of another generator has not arrived completely");
+    }
+    Effects effects = Effects.createEmpty();
+    CounterModel.exportEffects(counters, effects);
+    effects.sums().put(GOLD_CHANGES, Effects.copyArray(goldChanges));
+    effects.movedItems().addAll(movedItems);
+    return effects;
   }
 
   @Override
@@ -71,20 +118,7 @@ final class MeshModel implements Workload.Run {
   }
 
   @Override
-  public void verifyState(WorldSnapshot after, Violations violations) {
-    for (int index = 0; index < counters.length; index++) {
-      String id = layout.formatId(index);
-      ObjectSnapshot actual = after.getObject(id);
-      counters[index].verifyState(id, actual, violations);
-      violations.checkEqual(
-          id + " gold", before.getObject(id).gold() + goldChanges.get(index), actual.gold());
-      violations.checkEqual(
-          id + " confirmedSum", actual.getCounter("sentSum"), actual.getCounter("confirmedSum"));
-    }
-    violations.checkEqual(
-        "Sum received from ticks",
-        after.sumValues("entity/", object -> object.getCounter("sentSum")),
-        after.sumValues("entity/", object -> object.getCounter("receivedSum")));
+  public void verifyPlayers(WorldSnapshot after, Violations violations) {
     Map<String, String> holdersByItem = mapHolders(after);
     players.forEach(player -> player.getTrader().verifyHolders(holdersByItem, violations));
     for (Subscription subscription : subscriptions) {
@@ -104,6 +138,19 @@ final class MeshModel implements Workload.Run {
     return counters[index];
   }
 
+  ReferenceClock getClock() {
+    return peers.getClock();
+  }
+
+  /** {@code amount} is 0 for a read. */
+  CounterAccess beginAccess(int index, long amount) {
+    return new CounterAccess(counters[index], needsHistory(index) ? history : null, index, amount);
+  }
+
+  void recordMove(String item) {
+    movedItems.add(item);
+  }
+
   void recordTransfer(int giver, int receiver, long amount) {
     goldChanges.addAndGet(giver, -amount);
     goldChanges.addAndGet(receiver, amount);
@@ -115,15 +162,29 @@ final class MeshModel implements Workload.Run {
         new Subscription(
             layout.formatId(channel),
             counters[channel].getObservedCount(),
+            getClock(),
             event -> {
               JsonNode data = event.path("data");
               long eventId = event.path("eventId").longValue();
               return data.path("writeCount").longValue() == eventId
                   && RandomText.hasMatchingNote(data)
-                  && counters[channel].observeCount(eventId, 1);
+                  && observeEvent(channel, eventId);
             });
     subscriptions.add(subscription);
     return subscription;
+  }
+
+  private boolean observeEvent(int channel, long eventId) {
+    // Only the first of a crowd's copies of an event tells the checker anything.
+    if (needsHistory(channel) && eventId > counters[channel].getObservedCount()) {
+      history.recordEnd(
+          AccessHistory.Kind.OBSERVATION, channel, AccessHistory.NO_ACCESS_ID, eventId);
+    }
+    return counters[channel].observeCount(eventId, 1);
+  }
+
+  private boolean needsHistory(int index) {
+    return peers.getPartition().count() > 1 && layout.isShared(index);
   }
 
   private static Map<String, String> mapHolders(WorldSnapshot snapshot) {

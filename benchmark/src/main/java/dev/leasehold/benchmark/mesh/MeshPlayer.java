@@ -81,7 +81,7 @@ final class MeshPlayer implements SimulatedClient {
           percentile < 90 ? trader.createTrade(layout.drawEntity(random), random) : null;
       return trade == null ? createWrite("write", new int[0], "") : trade;
     }
-    return createWrite("touch", new int[] {layout.getHotEntity()}, "");
+    return createWrite("touch", new int[] {layout.drawHotEntity(random)}, "");
   }
 
   private Command createPost() {
@@ -90,17 +90,12 @@ final class MeshPlayer implements SimulatedClient {
         random.nextDouble() < Math.min(0.5, CROWD_POSTS_PER_SECOND / postsPerSecond);
     int channel = isForCrowd ? layout.getCrowdChannel() : layout.getGroupChannel(player);
     return createWrite(
-        "post", new int[] {channel}, ",\"sentMicros\":" + Subscription.getClockMicros());
+        "post", new int[] {channel}, ",\"sentMicros\":" + world.getClock().getTimeMicros());
   }
 
   /** Creates a command that writes to the player and to each of {@code targets}. */
   private Command createWrite(String method, int[] targets, String otherFields) {
-    List<CounterModel> counters = new ArrayList<>(targets.length + 1);
-    counters.add(world.getCounter(player));
-    for (int target : targets) {
-      counters.add(world.getCounter(target));
-    }
-    var write = new PendingWrite(counters, random);
+    var write = new PendingWrite(world, player, targets, random);
     List<String> ids = formatIds(targets);
     List<String> awaitedIds = method.equals("notify") ? List.of() : ids;
     return new Command(
@@ -116,19 +111,15 @@ final class MeshPlayer implements SimulatedClient {
 
   private Command createRead(int entity) {
     String entityId = layout.formatId(entity);
-    long minCount = world.getCounter(entity).getObservedCount();
+    CounterAccess read = world.beginAccess(entity, 0);
     return Command.createQuery(
-        entityId,
-        "read",
-        "{}",
-        List.of(),
-        result -> isCorrectRead(entity, entityId, minCount, result));
+        entityId, "read", "{}", List.of(), result -> isCorrectRead(read, entityId, result));
   }
 
   private Command createGather(int[] entities) {
     List<String> ids = formatIds(entities);
-    long[] minCounts = new long[entities.length];
-    Arrays.setAll(minCounts, index -> world.getCounter(entities[index]).getObservedCount());
+    List<CounterAccess> reads =
+        Arrays.stream(entities).mapToObj(entity -> world.beginAccess(entity, 0)).toList();
     return Command.createQuery(
         id,
         "gather",
@@ -137,18 +128,16 @@ final class MeshPlayer implements SimulatedClient {
         result -> {
           boolean isCorrect = result.size() == entities.length;
           for (int index = 0; index < entities.length; index++) {
-            isCorrect &=
-                isCorrectRead(
-                    entities[index], ids.get(index), minCounts[index], result.path(index));
+            isCorrect &= isCorrectRead(reads.get(index), ids.get(index), result.path(index));
           }
           return isCorrect;
         });
   }
 
-  private boolean isCorrectRead(int entity, String entityId, long minCount, JsonNode result) {
+  private static boolean isCorrectRead(CounterAccess read, String entityId, JsonNode result) {
     return entityId.equals(result.path("id").textValue())
         && RandomText.hasMatchingNote(result)
-        && world.getCounter(entity).observeCount(result.path("writeCount").asLong(-1), minCount);
+        && read.completeWithCount(result.path("writeCount").asLong(-1));
   }
 
   private int[] drawEntities(int count) {

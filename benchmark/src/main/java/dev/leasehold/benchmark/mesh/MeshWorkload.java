@@ -3,7 +3,12 @@ package dev.leasehold.benchmark.mesh;
 import static dev.leasehold.benchmark.workload.ImportChunk.createCounters;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.leasehold.benchmark.load.Violations;
+import dev.leasehold.benchmark.workload.Effects;
 import dev.leasehold.benchmark.workload.ImportChunk;
+import dev.leasehold.benchmark.workload.ObjectSnapshot;
+import dev.leasehold.benchmark.workload.Partition;
+import dev.leasehold.benchmark.workload.Peers;
 import dev.leasehold.benchmark.workload.ScriptResources;
 import dev.leasehold.benchmark.workload.Workload;
 import dev.leasehold.benchmark.workload.WorldSnapshot;
@@ -92,8 +97,38 @@ public final class MeshWorkload implements Workload {
   }
 
   @Override
-  public Run startRun(WorldSnapshot before, List<String> tokens, SplittableRandom random) {
-    return new MeshModel(layout, before, tokens, random);
+  public boolean isNeededBy(Partition partition, String id, ObjectSnapshot object) {
+    return layout.isCheckedBy(partition, layout.parseId(id))
+        || object.inventory().stream()
+            .anyMatch(
+                item -> partition.containsPlayer(MeshLayout.getTrader(item), layout.playerCount));
+  }
+
+  @Override
+  public Run startRun(
+      WorldSnapshot before, Peers peers, List<String> tokens, SplittableRandom random) {
+    return new MeshModel(layout, before, peers, tokens, random);
+  }
+
+  @Override
+  public void verifyEffects(
+      WorldSnapshot before, WorldSnapshot after, Effects effects, Violations violations) {
+    for (int index = 0; index < layout.tickingCount; index++) {
+      String id = layout.formatId(index);
+      ObjectSnapshot initial = before.getObject(id);
+      ObjectSnapshot actual = after.getObject(id);
+      CounterModel.verifyState(id, index, initial, actual, effects, violations);
+      violations.checkEqual(
+          id + " gold",
+          initial.gold() + effects.getSum(MeshModel.GOLD_CHANGES, index),
+          actual.gold());
+      violations.checkEqual(
+          id + " confirmedSum", actual.getCounter("sentSum"), actual.getCounter("confirmedSum"));
+    }
+    violations.checkEqual(
+        "Sum received from ticks",
+        after.sumValues("entity/", object -> object.getCounter("sentSum")),
+        after.sumValues("entity/", object -> object.getCounter("receivedSum")));
   }
 
   private void addTickingObject(ImportChunk chunk, int index, RandomGenerator random) {
@@ -106,6 +141,9 @@ public final class MeshWorkload implements Workload {
           .put("x", random.nextDouble())
           .put("y", random.nextDouble());
       state.setAll(createCounters("sentSum", "confirmedSum", "receivedSum"));
+      if (layout.rankWidth > 1) {
+        state.put("rankWidth", layout.rankWidth);
+      }
       if (index >= layout.getCrowdChannel() - layout.largeEntityCount) {
         state.putObject("terrain").put("$bytes", RandomText.drawText(LARGE_STATE_LENGTH, random));
       }

@@ -1,6 +1,7 @@
 package dev.leasehold.benchmark.mesh;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
@@ -8,16 +9,14 @@ import java.util.random.RandomGenerator;
 final class PendingWrite {
   private static final int MAX_AMOUNT = 1_000_000;
 
-  private final List<CounterModel> counters;
   private final long amount;
-  private final long[] minWriteNumbers;
+  private final List<CounterAccess> accesses = new ArrayList<>();
 
-  PendingWrite(List<CounterModel> counters, RandomGenerator random) {
-    this.counters = counters;
+  PendingWrite(MeshModel world, int player, int[] targets, RandomGenerator random) {
     amount = random.nextInt(1, MAX_AMOUNT);
-    minWriteNumbers = new long[counters.size()];
-    for (int index = 0; index < minWriteNumbers.length; index++) {
-      minWriteNumbers[index] = counters.get(index).issueWrite(amount);
+    accesses.add(world.beginAccess(player, amount));
+    for (int target : targets) {
+      accesses.add(world.beginAccess(target, amount));
     }
   }
 
@@ -35,18 +34,18 @@ final class PendingWrite {
    * Returns whether {@code writeNumbers} are possible for the first {@code expectedCount} objects.
    */
   boolean acknowledge(JsonNode writeNumbers, int expectedCount) {
-    counters.forEach(counter -> counter.acknowledgeWrite(amount));
     boolean isCorrect = writeNumbers.size() == expectedCount;
-    for (int index = 0; index < expectedCount; index++) {
-      isCorrect &=
-          counters
-              .get(index)
-              .observeCount(writeNumbers.path(index).longValue(), minWriteNumbers[index]);
+    for (int index = 0; index < accesses.size(); index++) {
+      if (index < expectedCount) {
+        isCorrect &= accesses.get(index).completeWithCount(writeNumbers.path(index).longValue());
+      } else {
+        accesses.get(index).completeWithoutCount();
+      }
     }
     return isCorrect;
   }
 
   void withdraw() {
-    counters.forEach(counter -> counter.withdrawWrite(amount));
+    accesses.forEach(CounterAccess::withdrawWrite);
   }
 }

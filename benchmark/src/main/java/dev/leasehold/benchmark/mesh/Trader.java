@@ -93,7 +93,7 @@ final class Trader {
             .put("amount", price)
             .put("from", world.layout.formatId(payer))
             .put("to", world.layout.formatId(payee));
-    var write = new PendingWrite(List.of(world.getCounter(player)), random);
+    var write = new PendingWrite(world, player, new int[0], random);
     return new Command(
         playerId,
         "trade",
@@ -130,7 +130,7 @@ final class Trader {
       item.moveCount = OptionalLong.of(moveCount);
       item.holder = selectReceiver(item, partnerId);
       item.isInOpenTrade = false;
-      world.getMovedItems().add(item.id);
+      world.recordMove(item.id);
     }
     return isCorrect;
   }

@@ -3,9 +3,9 @@ package dev.leasehold.benchmark.workload;
 import dev.leasehold.benchmark.load.SimulatedClient;
 import dev.leasehold.benchmark.load.Violations;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 
@@ -16,7 +16,7 @@ public interface Workload {
   /** The commands that the hot object's peak adds, as a percentage of the usual command rate. */
   double PEAK_PERCENTAGE = 12.5;
 
-  /** The players of one run, and what their commands must have done. */
+  /** The players of one partition, and what their commands must have done. Thread-safe. */
   interface Run {
     List<? extends SimulatedClient> getPlayers();
 
@@ -31,11 +31,31 @@ public interface Workload {
       return true;
     }
 
-    /** Returns the items that acknowledged commands have moved. */
-    Set<String> getMovedItems();
+    Duration getFlushInterval();
 
-    /** Checks what {@link SnapshotVerifier} does not. */
-    void verifyState(WorldSnapshot after, Violations violations);
+    /** Sends what the other partitions need to know. No command follows if {@code isLast}. */
+    void flushMessages(boolean isLast);
+
+    /** One thread calls this. */
+    void receiveMessage(int senderIndex, byte[] message, Violations violations);
+
+    /** Checks what only this partition's players can have changed or received. */
+    void verifyPlayers(WorldSnapshot after, Violations violations);
+
+    Effects getEffects();
+  }
+
+  /** Returns the width of a rank in each Zipf distribution, so that no object gets hotter. */
+  static double computeRankWidth(double scale) {
+    return Math.max(1, scale);
+  }
+
+  /**
+   * Returns the number at the end of an ID such as "room/7", "item/gem-7" or "orc/{district1}7".
+   */
+  static int parseIndex(String id) {
+    int separatorIndex = Math.max(id.indexOf('/'), Math.max(id.lastIndexOf('-'), id.indexOf('}')));
+    return Integer.parseInt(id, separatorIndex + 1, id.length(), 10);
   }
 
   static String formatPlayerId(int player) {
@@ -54,6 +74,11 @@ public interface Workload {
   /** Returns some methods that write, each with the mean number of its messages in sequence. */
   Map<String, Integer> getHopCounts();
 
+  /** Returns the objects whose state could exceed the limits of a query. */
+  default List<String> listLargeObjects() {
+    return List.of(getHotObject());
+  }
+
   int getPlayerCount();
 
   int getStoredCount();
@@ -68,6 +93,17 @@ public interface Workload {
   /** Returns lines of the import format that depend only on {@code chunkIndex}. Thread-safe. */
   byte[] generateChunk(int chunkIndex);
 
-  /** {@code tokens} has one for each player. */
-  Run startRun(WorldSnapshot before, List<String> tokens, SplittableRandom random);
+  /** Returns whether the {@link Run} of {@code partition} needs an object of a snapshot. */
+  boolean isNeededBy(Partition partition, String id, ObjectSnapshot object);
+
+  /** {@code tokens} has one for each player of the partition. */
+  Run startRun(WorldSnapshot before, Peers peers, List<String> tokens, SplittableRandom random);
+
+  /**
+   * Checks what neither {@link SnapshotVerifier} nor {@link Run#verifyPlayers} does.
+   *
+   * @param effects those of all partitions
+   */
+  void verifyEffects(
+      WorldSnapshot before, WorldSnapshot after, Effects effects, Violations violations);
 }

@@ -2,19 +2,31 @@ package dev.leasehold.benchmark.workload;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.ToLongFunction;
 
-/** All ticking objects of an idle world whose ticks are paused. */
-public final class WorldSnapshot {
-  private final Map<String, ObjectSnapshot> objects = new ConcurrentHashMap<>();
-
-  public WorldSnapshot(List<String> ids, ObjectReader reader) {
+/** The ticking objects of an idle world whose ticks are paused, or those that a partition needs. */
+public record WorldSnapshot(Map<String, ObjectSnapshot> objects) {
+  public static WorldSnapshot readObjects(List<String> ids, ObjectReader reader) {
+    Map<String, ObjectSnapshot> objects = new ConcurrentHashMap<>();
     reader.readObjects(
         ids, (id, inspection) -> objects.put(id, ObjectSnapshot.parseInspection(inspection)));
+    return new WorldSnapshot(objects);
+  }
+
+  public WorldSnapshot selectPartition(Workload workload, Partition partition) {
+    Map<String, ObjectSnapshot> selected = new HashMap<>();
+    objects.forEach(
+        (id, object) -> {
+          if (workload.isNeededBy(partition, id, object)) {
+            selected.put(id, object);
+          }
+        });
+    return new WorldSnapshot(selected);
   }
 
   public ObjectSnapshot getObject(String id) {

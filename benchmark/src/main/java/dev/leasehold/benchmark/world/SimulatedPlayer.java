@@ -32,6 +32,7 @@ final class SimulatedPlayer implements SimulatedClient {
   private static final int FULL_PAGE_LISTING_COUNT = 5000;
 
   private final WorldModel world;
+  private final WorldLayout layout;
   private final String id;
   private final String token;
   private final String dagger;
@@ -49,16 +50,18 @@ final class SimulatedPlayer implements SimulatedClient {
   private boolean hasOpenedDoor;
   private @Nullable String itemOnFloor;
 
-  SimulatedPlayer(WorldModel world, int index, String token, RandomGenerator random) {
+  SimulatedPlayer(
+      WorldModel world, int index, WorldSnapshot before, String token, RandomGenerator random) {
+    layout = world.layout;
     this.world = world;
     this.token = token;
     this.random = random;
     id = Workload.formatPlayerId(index);
     dagger = WorldLayout.formatDaggerId(index);
-    homeRoom = world.layout.getHomeRoom(index);
-    ObjectSnapshot initial = world.initialSnapshot.getObject(id);
+    homeRoom = layout.getHomeRoom(index);
+    ObjectSnapshot initial = before.getObject(id);
     inventory = new LinkedHashSet<>(initial.inventory());
-    room = WorldLayout.parseIndex(initial.room());
+    room = Workload.parseIndex(initial.room());
     x = initial.getCounter("x");
     y = initial.getCounter("y");
     stepCount = initial.getCounter("stepCount");
@@ -100,7 +103,9 @@ final class SimulatedPlayer implements SimulatedClient {
           findItem(held -> !held.equals(dagger) && !held.startsWith(WorldLayout.COIN_PREFIX));
       return item == null ? createBuyOut() : createListing(item);
     } else if (percentile < 15) {
-      return room % ROOMS_PER_DISTRICT == 0 ? createShopTrade() : createStatusQuery();
+      return room % ROOMS_PER_DISTRICT == 0 && isInHomeDistrict(room)
+          ? createShopTrade()
+          : createStatusQuery();
     } else if (percentile < 20) {
       return createTakeOrDrop();
     } else if (percentile < 25) {
@@ -119,9 +124,6 @@ final class SimulatedPlayer implements SimulatedClient {
   /** Compares the player's final state with the model. */
   void verifyState(WorldSnapshot snapshot, Violations violations) {
     ObjectSnapshot actual = snapshot.getObject(id);
-    long goldChange = world.goldChangesByPlayer.get(WorldLayout.parseIndex(id));
-    violations.checkEqual(
-        id + " gold", world.initialSnapshot.getObject(id).gold() + goldChange, actual.gold());
     violations.checkEqual(id + " inventory", inventory, new HashSet<>(actual.inventory()));
     violations.checkEqual(id + " room", getRoomId(), actual.room());
     violations.checkEqual(id + " stepCount", stepCount, actual.getCounter("stepCount"));
@@ -150,16 +152,21 @@ final class SimulatedPlayer implements SimulatedClient {
         () -> issuedGestureCount--);
   }
 
-  /** The player may be changing rooms meanwhile, but it never leaves its district. */
+  /** The player may be changing rooms meanwhile, within its district or through its portal. */
   private Command createConcurrentLook() {
     return Command.createQuery(
         id,
         "look",
         "{}",
         List.of(getRoomId()),
-        result ->
-            WorldLayout.parseIndex(result.path("id").asText()) / ROOMS_PER_DISTRICT
-                == homeRoom / ROOMS_PER_DISTRICT);
+        result -> {
+          int shownRoom = Workload.parseIndex(result.path("id").asText());
+          return isInHomeDistrict(shownRoom) || shownRoom == layout.getPortalRoom(homeRoom);
+        });
+  }
+
+  private boolean isInHomeDistrict(int otherRoom) {
+    return otherRoom / ROOMS_PER_DISTRICT == homeRoom / ROOMS_PER_DISTRICT;
   }
 
   private LocationHistory.Location getLocation() {
@@ -247,8 +254,8 @@ final class SimulatedPlayer implements SimulatedClient {
         Set.of(),
         result -> {
           long messageNumber = result.path("messageNumber").longValue();
-          world.messageCountsByRoom.incrementAndGet(room);
-          world.messageNumberSumsByRoom.addAndGet(room, messageNumber);
+          world.addToSum(WorldModel.Sum.MESSAGES_BY_ROOM, room, 1);
+          world.addToSum(WorldModel.Sum.MESSAGE_NUMBERS_BY_ROOM, room, messageNumber);
           return messageNumber > 0;
         });
   }
@@ -270,15 +277,20 @@ final class SimulatedPlayer implements SimulatedClient {
 
   /** Leaves home or returns to it, after opening the door if there is one in the way. */
   private Command createTravel() {
+    int portalRoom = layout.getPortalRoom(room);
+    if (!isInHomeDistrict(room)
+        || (room == homeRoom && portalRoom != room && random.nextInt(3) == 0)) {
+      hasOpenedDoor = false;
+      return createGo(portalRoom, "\"direction\":\"portal\"", null);
+    }
     boolean isEast =
         room == homeRoom ? random.nextBoolean() : WorldLayout.getNeighbor(room, true) == homeRoom;
     int destination = WorldLayout.getNeighbor(room, isEast);
-    String destinationId = WorldLayout.formatRoomId(destination);
     String direction = isEast ? "\"direction\":\"east\"" : "\"direction\":\"west\"";
-    String door = WorldLayout.findDoor(room, isEast);
+    String door = layout.findDoor(room, isEast);
     hasOpenedDoor = door != null && !hasOpenedDoor;
     if (door != null && hasOpenedDoor) {
-      String twin = requireNonNull(WorldLayout.findDoor(destination, !isEast));
+      String twin = requireNonNull(layout.findDoor(destination, !isEast));
       return createAction(
           "setDoor",
           "{" + direction + ",\"isOpen\":true}",
@@ -286,6 +298,11 @@ final class SimulatedPlayer implements SimulatedClient {
           Set.of(),
           result -> result.path("isOpen").booleanValue());
     }
+    return createGo(destination, direction, door);
+  }
+
+  private Command createGo(int destination, String direction, @Nullable String door) {
+    String destinationId = layout.formatRoomId(destination);
     return createMovement(
         new LocationHistory.Location(destinationId, x, y),
         "go",
@@ -329,11 +346,11 @@ final class SimulatedPlayer implements SimulatedClient {
     return createAction(
         isSale ? "sell" : "buy",
         formatArguments(dagger, ""),
-        List.of(getRoomId(), WorldLayout.formatShopId(district)),
+        List.of(getRoomId(), layout.formatShopId(district)),
         Set.of(),
         result -> {
           world.addGold(id, isSale ? price : -price);
-          world.tradeCountsByShop.incrementAndGet(district);
+          world.addToSum(WorldModel.Sum.TRADES_BY_SHOP, district, 1);
           return (isSale ? removeItem(dagger, result) : addItem(dagger, result))
               && result.path("price").intValue() == price;
         });
@@ -342,8 +359,9 @@ final class SimulatedPlayer implements SimulatedClient {
   private Command createSearch() {
     String kind = WorldLayout.AUCTION_KINDS.get(random.nextInt(WorldLayout.AUCTION_KINDS.size()));
     int minPrice = random.nextInt(1000, 8000);
+    int house = layout.drawHouse(random);
     return Command.createQuery(
-        AUCTION_HOUSE,
+        WorldLayout.formatHouseId(house),
         "search",
         "{\"kind\":\"" + kind + "\",\"minPrice\":" + minPrice + "}",
         List.of(),
@@ -353,27 +371,27 @@ final class SimulatedPlayer implements SimulatedClient {
             String item = offer.path("item").asText();
             int price = offer.path("buyout").intValue();
             if (!item.startsWith(kind, "item/".length())
+                || layout.getHouse(Workload.parseIndex(item)) != house
                 || price < previousPrice
-                || price != WorldLayout.getBuyout(WorldLayout.parseIndex(item))) {
+                || price != WorldLayout.getBuyout(Workload.parseIndex(item))) {
               return false;
             }
             previousPrice = price;
           }
           return result.isArray()
-              && (result.size() == PAGE_SIZE
-                  || world.layout.getListingCount() < FULL_PAGE_LISTING_COUNT);
+              && (result.size() == PAGE_SIZE || layout.getListingCount() < FULL_PAGE_LISTING_COUNT);
         });
   }
 
   Command createListing(String item) {
-    int serialNumber = WorldLayout.parseIndex(item);
-    return createAction(
+    int serialNumber = Workload.parseIndex(item);
+    return createAuctionTrade(
         "list",
-        formatArguments(item, ",\"buyout\":" + WorldLayout.getBuyout(serialNumber)),
-        List.of(AUCTION_HOUSE),
+        item,
+        ",\"buyout\":" + WorldLayout.getBuyout(serialNumber),
         Set.of(),
         result -> {
-          world.auction.recordListing(serialNumber);
+          world.recordAuctionTrade(serialNumber, AuctionModel.LISTING);
           return removeItem(item, result);
         });
   }
@@ -381,13 +399,13 @@ final class SimulatedPlayer implements SimulatedClient {
   private Command createBid() {
     int serialNumber = world.auction.drawItem(random);
     int amount = world.auction.getBid(serialNumber) + random.nextInt(1, 20);
-    return createAction(
+    return createAuctionTrade(
         "bid",
-        formatArguments(WorldLayout.formatAuctionItemId(serialNumber), ",\"amount\":" + amount),
-        List.of(AUCTION_HOUSE),
+        WorldLayout.formatAuctionItemId(serialNumber),
+        ",\"amount\":" + amount,
         Set.of("not_listed", "bid_too_low", "bid_above_buyout"),
         result -> {
-          world.auction.recordBid(serialNumber, amount);
+          world.recordAuctionTrade(serialNumber, amount);
           world.addGold(id, -amount);
           recordRefund(result);
           return result.path("amount").intValue() == amount
@@ -399,20 +417,36 @@ final class SimulatedPlayer implements SimulatedClient {
     int serialNumber = world.auction.drawItem(random);
     String item = WorldLayout.formatAuctionItemId(serialNumber);
     int buyout = WorldLayout.getBuyout(serialNumber);
-    return createAction(
+    return createAuctionTrade(
         "buyOut",
-        formatArguments(item, ",\"maxPrice\":" + buyout),
-        List.of(AUCTION_HOUSE),
+        item,
+        ",\"maxPrice\":" + buyout,
         Set.of("not_listed", "not_holder"),
         result -> {
           String seller = result.path("seller").asText();
           int price = seller.equals(id) ? 0 : buyout;
-          world.auction.recordPurchase(serialNumber);
+          world.recordAuctionTrade(serialNumber, AuctionModel.PURCHASE);
           world.addGold(id, -price);
           world.addGold(seller, price);
           recordRefund(result);
           return addItem(item, result) && result.path("price").intValue() == price;
         });
+  }
+
+  private Command createAuctionTrade(
+      String method,
+      String item,
+      String otherFields,
+      Set<String> allowedRefusals,
+      Predicate<JsonNode> resultCheck) {
+    String house = WorldLayout.formatHouseId(layout.getHouse(Workload.parseIndex(item)));
+    String houseField = house.equals(AUCTION_HOUSE) ? "" : ",\"house\":\"" + house + '"';
+    return createAction(
+        method,
+        formatArguments(item, otherFields + houseField),
+        List.of(house),
+        allowedRefusals,
+        resultCheck);
   }
 
   private void recordRefund(JsonNode result) {
@@ -434,7 +468,7 @@ final class SimulatedPlayer implements SimulatedClient {
   }
 
   private String getRoomId() {
-    return WorldLayout.formatRoomId(room);
+    return layout.formatRoomId(room);
   }
 
   private Command createAction(

@@ -36,10 +36,15 @@ final class WorldGenerator {
 
   WorldGenerator(WorldLayout layout) {
     this.layout = layout;
-    chiefDistribution = new ZipfDistribution(layout.getOrcCount(), Workload.ZIPF_EXPONENT);
+    chiefDistribution = layout.createPopularity(layout.getOrcCount());
   }
 
   int getChunkCount() {
+    return getDormantEndIndex() + layout.getHouseCount() - 1;
+  }
+
+  /** The chunks of the auction houses after the first begin at this index. */
+  private int getDormantEndIndex() {
     return 1
         + layout.getDistrictCount()
         + Math.ceilDiv(layout.getDormantCount(), DORMANT_CHUNK_SIZE);
@@ -50,9 +55,11 @@ final class WorldGenerator {
     var chunk = new Chunk(new SplittableRandom(chunkIndex).split());
     if (chunkIndex == 0) {
       chunk.addZones();
-      chunk.addAuctionHouse();
+      chunk.addAuctionHouse(0);
     } else if (chunkIndex <= layout.getDistrictCount()) {
       chunk.addDistrict(chunkIndex - 1);
+    } else if (chunkIndex >= getDormantEndIndex()) {
+      chunk.addAuctionHouse(1 + chunkIndex - getDormantEndIndex());
     } else {
       chunk.addDormantObjects((chunkIndex - 1 - layout.getDistrictCount()) * DORMANT_CHUNK_SIZE);
     }
@@ -85,10 +92,13 @@ final class WorldGenerator {
       }
     }
 
-    void addAuctionHouse() {
+    void addAuctionHouse(int house) {
       var listings = new TreeMap<String, JsonNode>();
       var priceIndex = new TreeMap<String, JsonNode>();
       for (int serialNumber = 0; serialNumber < layout.getListingCount(); serialNumber++) {
+        if (layout.getHouse(serialNumber) != house) {
+          continue;
+        }
         String item = WorldLayout.formatAuctionItemId(serialNumber);
         int buyout = WorldLayout.getBuyout(serialNumber);
         String seller = Workload.formatPlayerId(random.nextInt(layout.getPlayerCount()));
@@ -108,15 +118,15 @@ final class WorldGenerator {
       ObjectNode state = createCounters("tradeCount").put("expiryCursor", "");
       state.set("listings", encodeSortedMap(listings));
       state.set("priceIndex", encodeSortedMap(priceIndex));
-      lines.addTickingObject(WorldLayout.AUCTION_HOUSE, state);
-      listings.keySet().forEach(item -> addItem(item, WorldLayout.AUCTION_HOUSE));
+      lines.addTickingObject(WorldLayout.formatHouseId(house), state);
+      listings.keySet().forEach(item -> addItem(item, WorldLayout.formatHouseId(house)));
     }
 
     void addDistrict(int district) {
       ObjectNode shop = createCounters("minStock", "craftedCount", "tradeCount");
       shop.putObject("catalog").put("dagger", WorldLayout.DAGGER_PRICE);
       lines
-          .addTickingObject(WorldLayout.formatShopId(district), shop)
+          .addTickingObject(layout.formatShopId(district), shop)
           .putObject("balances")
           .put("gold", ImportChunk.STARTING_GOLD);
       int[] rooms =
@@ -129,7 +139,7 @@ final class WorldGenerator {
       for (int room : rooms) {
         var occupants = new TreeMap<String, JsonNode>();
         for (int orc = room; orc < layout.getOrcCount(); orc += layout.getRoomCount()) {
-          occupants.put("orc/" + orc, addOrc(orc, room, orcHealth));
+          occupants.put(layout.formatOrcId(orc), addOrc(orc, room, orcHealth));
         }
         for (int player : layout.getResidents(room)) {
           occupants.put(Workload.formatPlayerId(player), addPlayer(player, room));
@@ -163,39 +173,40 @@ final class WorldGenerator {
               .put(
                   "shop",
                   room % ROOMS_PER_DISTRICT == 0
-                      ? WorldLayout.formatShopId(room / ROOMS_PER_DISTRICT)
+                      ? layout.formatShopId(room / ROOMS_PER_DISTRICT)
                       : null)
               .put("playerCount", layout.getResidents(room).size());
+      if (layout.getPortalRoom(room) != room) {
+        state.put("portal", layout.formatRoomId(layout.getPortalRoom(room)));
+      }
       state.set("occupants", encodeSortedMap(occupants));
       ObjectNode exits = state.putObject("exits");
       for (boolean isEast : new boolean[] {true, false}) {
         int neighbor = WorldLayout.getNeighbor(room, isEast);
         ObjectNode exit =
-            exits
-                .putObject(isEast ? "east" : "west")
-                .put("room", WorldLayout.formatRoomId(neighbor));
-        String door = WorldLayout.findDoor(room, isEast);
+            exits.putObject(isEast ? "east" : "west").put("room", layout.formatRoomId(neighbor));
+        String door = layout.findDoor(room, isEast);
         if (door != null) {
           exit.put("door", door);
           lines.addObject(
               door,
               NODES
                   .objectNode()
-                  .put("twin", WorldLayout.findDoor(neighbor, !isEast))
+                  .put("twin", layout.findDoor(neighbor, !isEast))
                   .put("isOpen", false));
         }
       }
-      lines.addTickingObject(WorldLayout.formatRoomId(room), state);
+      lines.addTickingObject(layout.formatRoomId(room), state);
     }
 
     /** Returns the orc's entry for its room. */
     private ObjectNode addOrc(int orc, int room, int health) {
       ObjectNode occupant = createOccupant("Orc " + orc);
       lines.addTickingObject(
-          "orc/" + orc,
+          layout.formatOrcId(orc),
           createCreature(occupant, room, health)
               .put("maxHealth", health)
-              .put("chief", "orc/" + chiefDistribution.drawRank(random))
+              .put("chief", layout.formatOrcId(chiefDistribution.drawRank(random)))
               .put("isSentry", false)
               .putNull("enemy")
               .put("pursuitEndAge", 0));
@@ -212,8 +223,7 @@ final class WorldGenerator {
           .putObject("balances")
           .put("gold", ImportChunk.STARTING_GOLD);
       addItem(WorldLayout.COIN_PREFIX + player, id);
-      addItem(
-          WorldLayout.formatDaggerId(player), WorldLayout.formatShopId(room / ROOMS_PER_DISTRICT));
+      addItem(WorldLayout.formatDaggerId(player), layout.formatShopId(room / ROOMS_PER_DISTRICT));
       if (player % 2 == 1) {
         addItem(WorldLayout.formatAuctionItemId(layout.getListingCount() + player / 2), id);
       }
@@ -228,9 +238,9 @@ final class WorldGenerator {
           .put("y", random.nextInt(WorldLayout.GRID_SIZE));
     }
 
-    private static ObjectNode createCreature(ObjectNode occupant, int room, int health) {
+    private ObjectNode createCreature(ObjectNode occupant, int room, int health) {
       return createCounters("age", "stepCount", "damageDealt", "damageTaken")
-          .put("room", WorldLayout.formatRoomId(room))
+          .put("room", layout.formatRoomId(room))
           .put("health", health)
           .setAll(occupant);
     }

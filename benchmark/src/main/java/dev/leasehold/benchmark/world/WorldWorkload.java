@@ -1,5 +1,10 @@
 package dev.leasehold.benchmark.world;
 
+import dev.leasehold.benchmark.load.Violations;
+import dev.leasehold.benchmark.workload.Effects;
+import dev.leasehold.benchmark.workload.ObjectSnapshot;
+import dev.leasehold.benchmark.workload.Partition;
+import dev.leasehold.benchmark.workload.Peers;
 import dev.leasehold.benchmark.workload.ScriptResources;
 import dev.leasehold.benchmark.workload.Workload;
 import dev.leasehold.benchmark.workload.WorldSnapshot;
@@ -17,8 +22,9 @@ public final class WorldWorkload implements Workload {
   private final WorldLayout layout;
   private final WorldGenerator generator;
 
-  public WorldWorkload(double scale, int storedObjectCount, int smallObjectCount) {
-    layout = new WorldLayout(scale, storedObjectCount, smallObjectCount);
+  public WorldWorkload(
+      double scale, int storedObjectCount, int smallObjectCount, boolean usesPartitionKeys) {
+    layout = new WorldLayout(scale, storedObjectCount, smallObjectCount, usesPartitionKeys);
     generator = new WorldGenerator(layout);
   }
 
@@ -88,7 +94,26 @@ public final class WorldWorkload implements Workload {
   }
 
   @Override
-  public Run startRun(WorldSnapshot before, List<String> tokens, SplittableRandom random) {
-    return new WorldModel(layout, before, tokens, random);
+  public List<String> listLargeObjects() {
+    return layout.listHouses();
+  }
+
+  @Override
+  public boolean isNeededBy(Partition partition, String id, ObjectSnapshot object) {
+    return id.startsWith("auction/")
+        || (id.startsWith("player/")
+            && partition.containsPlayer(Workload.parseIndex(id), layout.getPlayerCount()));
+  }
+
+  @Override
+  public Run startRun(
+      WorldSnapshot before, Peers peers, List<String> tokens, SplittableRandom random) {
+    return new WorldModel(layout, before, peers, tokens, random);
+  }
+
+  @Override
+  public void verifyEffects(
+      WorldSnapshot before, WorldSnapshot after, Effects effects, Violations violations) {
+    new WorldVerifier(layout, before, after, effects, violations).verifySharedObjects();
   }
 }

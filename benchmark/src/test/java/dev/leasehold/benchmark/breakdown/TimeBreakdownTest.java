@@ -121,18 +121,18 @@ class TimeBreakdownTest {
         name,
         "worker",
         """
-        leasehold_machine_cores{host="host-%s"} 8
+        leasehold_machine_cores 8
         leasehold_machine_cpu_seconds_total{mode="steal"} %s
         process_cpu_seconds_total %s
         leasehold_hop_seconds_sum{shard="",stage="command_queue"} %s
         leasehold_hop_seconds_count{shard="",stage="command_queue"} 100
         """
-                .formatted(name, stealCores, usedCores, 100 * queueSeconds)
+                .formatted(stealCores, usedCores, 100 * queueSeconds)
             + otherLines);
   }
 
   private void addNode(String name, String role, String text) {
-    starts.add(new Scrape(name, role, 0, ""));
-    ends.add(new Scrape(name, role, 1_000_000_000, text));
+    starts.add(new Scrape(name, role, "host-" + name, 0, ""));
+    ends.add(new Scrape(name, role, "host-" + name, 1_000_000_000, text));
   }
 }

@@ -146,7 +146,7 @@ class ConnectionGroupTest {
 
   @Test
   void reportsEventThatNoGapAnnounced() {
-    subscriptions.add(new Subscription("channel/1", 0, _ -> true));
+    subscriptions.add(new Subscription("channel/1", 0, new ReferenceClock(), _ -> true));
     sendCommand();
     receiveMessage("{\"object\":\"channel/1\",\"eventId\":1}");
     receiveMessage("{\"object\":\"channel/1\",\"gap\":{\"from\":2,\"to\":3}}");

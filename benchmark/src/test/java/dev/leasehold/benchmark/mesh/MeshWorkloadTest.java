@@ -162,7 +162,7 @@ class MeshWorkloadTest {
       if (filter.test(command)) {
         return command;
       } else if (command.onNotExecuted() == null) {
-        ((MeshModel) world.getRun()).getCounter(1).withdrawWrite(readAmount(command));
+        ((MeshModel) world.getRun(0)).getCounter(1).withdrawWrite(readAmount(command));
       } else {
         command.onNotExecuted().run();
       }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.leasehold.benchmark.load.ReferenceClock;
 import dev.leasehold.benchmark.load.SimulatedClient;
 import dev.leasehold.benchmark.load.Violations;
 import java.io.IOException;
@@ -20,10 +21,15 @@ public final class GeneratedWorld implements ObjectReader {
   private final Workload workload;
   private final Map<String, ObjectNode> objects = new HashMap<>();
   private final WorldSnapshot before;
-  private final Workload.Run run;
+  private final List<Workload.Run> runs = new ArrayList<>();
+  private final Violations violations = new Violations();
 
   /** {@code lines} are those of {@link #generateLines}, and stay unchanged. */
   public GeneratedWorld(Workload workload, List<JsonNode> lines) {
+    this(workload, lines, 1);
+  }
+
+  public GeneratedWorld(Workload workload, List<JsonNode> lines, int partitionCount) {
     this.workload = workload;
     for (JsonNode line : lines) {
       ObjectNode object = line.deepCopy();
@@ -36,10 +42,21 @@ public final class GeneratedWorld implements ObjectReader {
         getInventory(line.get("holder").textValue()).add(line.get("id"));
       }
     }
-    before = new WorldSnapshot(workload.listTickingObjects(), this);
-    run =
-        workload.startRun(
-            before, Collections.nCopies(workload.getPlayerCount(), ""), new SplittableRandom(1));
+    before = WorldSnapshot.readObjects(workload.listTickingObjects(), this);
+    for (int index = 0; index < partitionCount; index++) {
+      var partition = new Partition(index, partitionCount);
+      runs.add(
+          workload.startRun(
+              before.selectPartition(workload, partition),
+              new DirectPeers(
+                  partition,
+                  new ReferenceClock(),
+                  (receiverIndex, message) ->
+                      runs.get(receiverIndex)
+                          .receiveMessage(partition.index(), message, violations)),
+              Collections.nCopies(workload.getPlayerCount(), ""),
+              new SplittableRandom(1)));
+    }
   }
 
   public static List<JsonNode> generateLines(Workload workload) throws IOException {
@@ -51,12 +68,15 @@ public final class GeneratedWorld implements ObjectReader {
     return lines;
   }
 
-  public Workload.Run getRun() {
-    return run;
+  public Workload.Run getRun(int partitionIndex) {
+    return runs.get(partitionIndex);
   }
 
   public SimulatedClient getPlayer(int index) {
-    return run.getPlayers().get(index);
+    return runs.stream()
+        .<SimulatedClient>flatMap(run -> run.getPlayers().stream())
+        .toList()
+        .get(index);
   }
 
   public ObjectNode getObject(String id) {
@@ -78,15 +98,27 @@ public final class GeneratedWorld implements ObjectReader {
     ids.forEach(id -> consumer.accept(id, objects.get(id)));
   }
 
-  /** Runs the final check. */
+  public void exchangeMessages() {
+    runs.forEach(run -> run.flushMessages(false));
+  }
+
+  /** Runs the final check. The result includes what the partitions' messages have shown so far. */
   public List<String> findViolations(int expectedTickCount) {
-    var violations = new Violations();
-    var after = new WorldSnapshot(workload.listTickingObjects(), this);
-    var verifier = new SnapshotVerifier(before, after, violations);
+    var found = new Violations();
+    var after = WorldSnapshot.readObjects(workload.listTickingObjects(), this);
+    for (int index = 0; index < runs.size(); index++) {
+      runs.get(index)
+          .verifyPlayers(after.selectPartition(workload, new Partition(index, runs.size())), found);
+      runs.get(index).flushMessages(true);
+    }
+    Effects effects = Effects.createEmpty();
+    runs.forEach(run -> effects.addEffects(run.getEffects()));
+    var verifier = new SnapshotVerifier(before, after, found);
     verifier.verifyTicks(expectedTickCount, expectedTickCount);
     verifier.verifyMigrations(workload.getMigratedType(), 0);
-    verifier.verifyAssets(workload.getItemCount(), run.getMovedItems(), this);
-    run.verifyState(after, violations);
-    return violations.getExamples();
+    verifier.verifyAssets(workload.getItemCount(), effects.movedItems(), this);
+    workload.verifyEffects(before, after, effects, found);
+    violations.getExamples().forEach(found::add);
+    return found.getExamples();
   }
 }

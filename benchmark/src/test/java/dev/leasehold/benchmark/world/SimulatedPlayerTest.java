@@ -18,7 +18,7 @@ class SimulatedPlayerTest {
   private final ObjectNode status;
 
   SimulatedPlayerTest() throws IOException {
-    var workload = new WorldWorkload(0.001, 0, 0);
+    var workload = new WorldWorkload(0.001, 0, 0, false);
     var world = new GeneratedWorld(workload, GeneratedWorld.generateLines(workload));
     player = (SimulatedPlayer) world.getPlayer(1);
     status = world.getObject(PLAYER).withObjectProperty("state");

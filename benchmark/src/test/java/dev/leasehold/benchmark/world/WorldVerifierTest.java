@@ -7,6 +7,8 @@ import dev.leasehold.benchmark.workload.GeneratedWorld;
 import dev.leasehold.benchmark.workload.Workload;
 import java.io.IOException;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,7 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Plants one defect at a time in a generated world, which stands in for the inspect responses. */
 class WorldVerifierTest {
-  private static final Workload WORKLOAD = new WorldWorkload(0.001, 0, 0);
+  private static final Workload WORKLOAD = new WorldWorkload(0.001, 0, 0, false);
   private static List<JsonNode> lines;
 
   private final GeneratedWorld world = new GeneratedWorld(WORKLOAD, lines);
@@ -48,6 +50,37 @@ class WorldVerifierTest {
   void reportsRepeatedEffect(String id, String section, String field, String expectedPrefix) {
     world.addToField(id, section, field, 1);
     assertThat(world.findViolations(0)).anyMatch(violation -> violation.startsWith(expectedPrefix));
+  }
+
+  @Test
+  void requiresThePaymentThatAnotherPartitionsPlayerHasMade() {
+    var partitioned = new GeneratedWorld(WORKLOAD, lines, 2);
+    var buyersModel = (WorldModel) partitioned.getRun(1);
+    buyersModel.addGold("player/39", -5);
+    buyersModel.addGold("player/0", 5);
+    partitioned.addToField("player/39", "balances", "gold", -5);
+    partitioned.addToField("player/1", "balances", "gold", 5);
+
+    assertThat(partitioned.findViolations(0))
+        .containsExactly(
+            "player/0 gold is 1000000000, expected 1000000005",
+            "player/1 gold is 1000000005, expected 1000000000");
+  }
+
+  @Test
+  void tellsAllPartitionsOfATradeAndRequiresItsEffect() {
+    var partitioned = new GeneratedWorld(WORKLOAD, lines, 2);
+    AuctionModel otherAuction = ((WorldModel) partitioned.getRun(0)).auction;
+    var random = new SplittableRandom(1);
+    int item = otherAuction.drawItem(random);
+
+    ((WorldModel) partitioned.getRun(1)).recordAuctionTrade(item, AuctionModel.PURCHASE);
+    partitioned.exchangeMessages();
+
+    assertThat(IntStream.range(0, 2000).map(_ -> otherAuction.drawItem(random)))
+        .doesNotContain(item);
+    assertThat(partitioned.findViolations(0))
+        .contains(WorldLayout.formatAuctionItemId(item) + " listing count is 1, expected 0");
   }
 
   @Test

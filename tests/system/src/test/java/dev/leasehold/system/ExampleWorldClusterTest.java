@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import javax.xml.parsers.DocumentBuilderFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -51,14 +52,18 @@ class ExampleWorldClusterTest {
   }
 
   @Test
-  void benchVerifiesMeshThroughRelayAcrossPauseAndMigration() throws Exception {
+  void benchVerifiesMeshThroughTwoGeneratorsAcrossPauseAndMigration() throws Exception {
     String keyOption =
-        "--relay-key-file=" + Files.writeString(directory.resolve("relay.key"), "secret");
-    String addressOption = "--relay-address=127.0.0.1:" + Ports.reserveRange(1);
-    var relay =
-        CompletableFuture.supplyAsync(
-            () -> CommandResult.execute("bench", "relay", addressOption, keyOption),
-            Thread::startVirtualThread);
+        "--generator-key-file=" + Files.writeString(directory.resolve("generator.key"), "secret");
+    String addressOption = "--generator-address=127.0.0.1:" + Ports.reserveRange(1);
+    var generators =
+        Stream.generate(
+                () ->
+                    CompletableFuture.supplyAsync(
+                        () -> CommandResult.execute("bench", "generator", addressOption, keyOption),
+                        Thread::startVirtualThread))
+            .limit(2)
+            .toList();
     JsonNode report =
         CommandResult.execute(
                 "bench",
@@ -73,7 +78,7 @@ class ExampleWorldClusterTest {
                 "--faults=worker-pause,hot-swap",
                 "--fault-duration=0.5",
                 "--repair-duration=0.1",
-                "--relays=1",
+                "--generators=2",
                 addressOption,
                 keyOption,
                 "--json",
@@ -81,12 +86,16 @@ class ExampleWorldClusterTest {
                 directory.resolve("cluster"))
             .requireJson();
 
-    relay.join().requireSuccess();
+    generators.forEach(generator -> generator.join().requireSuccess());
     assertThat(report.get("violations")).isEmpty();
     assertThat(report.at("/phases/3/recovery/partSeconds/writes").doubleValue()).isPositive();
     assertThat(report.get("phases")).anyMatch(phase -> phase.at("/events/count").intValue() > 0);
     assertThat(report.at("/threadUsage/workers/0/cores").doubleValue()).isPositive();
     assertThat(report.at("/idleChain/p50Millis").doubleValue()).isPositive();
+    assertThat(report.at("/breakdown/limit/syncStage").asText()).isEqualTo("log_sync");
+    assertThat(report.at("/breakdown/stages").findValuesAsText("name"))
+        .contains("commit", "batch_acknowledgement");
+    assertThat(report.at("/breakdown/failovers/0/probes/lastSeconds").doubleValue()).isPositive();
   }
 
   @Test

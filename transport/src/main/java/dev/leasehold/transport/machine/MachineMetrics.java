@@ -72,9 +72,7 @@ public final class MachineMetrics implements MultiCollector {
   private void collectProcessors(MetricSnapshots.Builder snapshots) {
     var cpu = createCounter("machine_cpu_seconds", "Time of all of the machine's processors");
     var cores =
-        GaugeSnapshot.builder()
-            .name("leasehold_machine_cores")
-            .help("Processors of the machine with this host name");
+        GaugeSnapshot.builder().name("leasehold_machine_cores").help("Processors of the machine");
     List<String> lines = readText("proc/stat").lines().toList();
     if (!lines.isEmpty()) {
       String[] fields = splitFields(lines.getFirst());
@@ -87,7 +85,6 @@ public final class MachineMetrics implements MultiCollector {
       }
       cores.dataPoint(
           GaugeSnapshot.GaugeDataPointSnapshot.builder()
-              .labels(Labels.of("host", readText("proc/sys/kernel/hostname").strip()))
               .value(lines.stream().filter(line -> line.startsWith("cpu")).count() - 1.0)
               .build());
     }

@@ -30,7 +30,6 @@ class MachineMetricsTest {
   @Test
   void exportsProcessorsNetworkAndPhysicalDisks() throws IOException {
     writeFile("proc/stat", "cpu  100 0 200 300 400 0 0 550 0 0\ncpu0 1\ncpu1 1\nintr 5\n");
-    writeFile("proc/sys/kernel/hostname", "host-1\n");
     writeFile("proc/net/dev", "header\nheader\n  eth0:11 1 0 0 0 0 0 0 22 2 0 0 0 0 0 0\n");
     writeFile("sys/block/vda/stat", " 1 0 2 0 1 0 4 0 0 1500 0\n");
     writeFile("sys/block/vda/device", "");
@@ -39,7 +38,7 @@ class MachineMetricsTest {
     assertThat(registry.scrape())
         .contains(
             "leasehold_machine_cpu_seconds_total{mode=\"steal\"} 5.5",
-            "leasehold_machine_cores{host=\"host-1\"} 2.0",
+            "leasehold_machine_cores 2.0",
             "leasehold_machine_network_bytes_total{device=\"eth0\",direction=\"sent\"} 22.0",
             "leasehold_machine_disk_bytes_total{device=\"vda\",direction=\"written\"} 2048.0",
             "leasehold_machine_disk_busy_seconds_total{device=\"vda\"} 1.5")

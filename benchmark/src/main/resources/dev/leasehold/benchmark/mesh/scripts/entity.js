@@ -15,6 +15,12 @@ function drawRank(count) {
   return Math.max(0, Math.min(count - 1, Math.floor(position - 0.5)));
 }
 
+/** Above scale 1, `rankWidth` entities share each rank. @param {{entityCount: number, rankWidth?: number}} state */
+function drawEntity({ entityCount, rankWidth }) {
+  if (rankWidth === undefined) return drawRank(entityCount);
+  return Math.floor((drawRank(Math.floor(entityCount / rankWidth)) + Math.random()) * rankWidth);
+}
+
 export default defineObject({
   autoCreate: false,
 
@@ -25,7 +31,7 @@ export default defineObject({
     const amount = 1 + Math.floor(Math.random() * 1000);
     state.sentSum += amount;
     const args = { amount, x: Math.random(), y: Math.random() };
-    const confirmedAmount = await ctx.call(`entity/${drawRank(state.entityCount)}`, "receive", args);
+    const confirmedAmount = await ctx.call(`entity/${drawEntity(state)}`, "receive", args);
     state.confirmedSum += confirmedAmount;
   },
 

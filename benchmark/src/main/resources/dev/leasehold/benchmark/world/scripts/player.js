@@ -173,23 +173,23 @@ export default defineObject({
       return ctx.call(await ctx.call(getRoom(ctx), "findShop"), "sell", { item });
     },
 
-    /** @param ctx @param {{item: string, buyout: number}} args */
-    list: (ctx, { item, buyout }) =>
-      ctx.call(AUCTION_HOUSE, "list", {
+    /** @param ctx @param {{item: string, buyout: number, house?: string}} args */
+    list: (ctx, { item, buyout, house = AUCTION_HOUSE }) =>
+      ctx.call(house, "list", {
         item: requireItem(item),
         buyout: requireInteger("buyout", buyout, 1, MAX_PRICE),
       }),
 
-    /** @param ctx @param {{item: string, amount: number}} args */
-    bid: (ctx, { item, amount }) =>
-      ctx.call(AUCTION_HOUSE, "bid", {
+    /** @param ctx @param {{item: string, amount: number, house?: string}} args */
+    bid: (ctx, { item, amount, house = AUCTION_HOUSE }) =>
+      ctx.call(house, "bid", {
         item: requireItem(item),
         amount: requireInteger("amount", amount, 1, MAX_PRICE),
       }),
 
-    /** `maxPrice` protects against an item that was relisted at a higher price. @param ctx @param {{item: string, maxPrice: number}} args */
-    buyOut: (ctx, { item, maxPrice }) =>
-      ctx.call(AUCTION_HOUSE, "buyOut", {
+    /** `maxPrice` protects against an item that was relisted at a higher price. @param ctx @param {{item: string, maxPrice: number, house?: string}} args */
+    buyOut: (ctx, { item, maxPrice, house = AUCTION_HOUSE }) =>
+      ctx.call(house, "buyOut", {
         item: requireItem(item),
         maxPrice: requireInteger("maxPrice", maxPrice, 1, MAX_PRICE),
       }),

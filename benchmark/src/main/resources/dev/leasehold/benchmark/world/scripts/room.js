@@ -38,6 +38,8 @@ export default defineObject({
     description,
     exits,
     shop: shop ?? null,
+    /** A room of another district, to which only players travel. */
+    portal: /** @type {string | null} */ (null),
     occupants: /** @type {SortedMap<Occupant>} */ (new SortedMap()),
     playerCount: 0,
     messageCount: 0,
@@ -138,6 +140,7 @@ export default defineObject({
      * @param {{direction?: string}} args without `direction`, a random exit
      */
     async findDestination(ctx, { direction }) {
+      if (direction === "portal") return ctx.state.portal ?? refuse("no_exit", { direction });
       const directions = Object.keys(ctx.state.exits);
       direction ??= directions[getRandomInteger(directions.length)];
       if (!directions.includes(direction)) refuse("no_exit", { direction });

@@ -1,7 +1,8 @@
 package dev.leasehold.benchmark.command;
 
-import dev.leasehold.benchmark.load.SocketRelay;
+import dev.leasehold.benchmark.generator.GeneratorProcess;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -9,12 +10,12 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** {@code leasehold bench relay}. */
+/** {@code leasehold bench generator}. */
 @Command(
-    name = "relay",
-    description = "Hold part of the players' connections for a benchmark on another machine.")
-final class RelayCommand implements Callable<Integer> {
-  @Mixin private final RelayOptions relayOptions = new RelayOptions();
+    name = "generator",
+    description = "Run a part of the players of a benchmark on another machine.")
+final class GeneratorCommand implements Callable<Integer> {
+  @Mixin private final GeneratorOptions generatorOptions = new GeneratorOptions();
 
   @Option(
       names = "--ca-file",
@@ -25,9 +26,9 @@ final class RelayCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    SocketRelay.serveBenchmark(
-        relayOptions.getAddress(),
-        SocketRelay.deriveKey(relayOptions.getKeyFile()),
+    GeneratorProcess.serveCoordinator(
+        generatorOptions.getAddress(),
+        Files.readAllBytes(generatorOptions.getKeyFile()),
         certificateAuthorityFile);
     return 0;
   }
