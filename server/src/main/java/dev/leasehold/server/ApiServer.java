@@ -79,6 +79,7 @@ final class ApiServer implements AutoCloseable {
         IntStream.rangeClosed(1, options.selectThreadCount(role))
             .mapToObj(number -> stores.createRouter("gateway-" + number, stores.dataNetwork))
             .toList();
+    routers.forEach(links::addRouter);
     gateway =
         new GatewayServer(
             new GatewayConfig(address, sslContext, options.playerRequestsPerSecond),

@@ -40,6 +40,7 @@ public final class GatewayProcess implements NodeAgent, AutoCloseable {
     renewer =
         new LeaseRenewer(
             node.name,
+            NodeRole.GATEWAY,
             new ClusterRouter(leaseLoop, stores.leaseNetwork, stores.addresses),
             new ClusterRouter(leaseLoop, stores.dataNetwork, stores.addresses));
     var links = new GatewayLinks(renewer);

@@ -1,5 +1,6 @@
 package dev.leasehold.server;
 
+import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.Network;
 import dev.leasehold.transport.clocked.ClockedNetwork;
@@ -9,6 +10,7 @@ import dev.leasehold.transport.netty.NettyNetwork;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 
 /** The ways in which a worker or gateway process reaches the store. */
 final class StoreConnections {
@@ -31,7 +33,9 @@ final class StoreConnections {
         new ClockedNetwork(
             network.selectService(ClockedNetwork.SERVICE_ID), new NettyEventLoop("store-link"));
     leaseNetwork = network.selectService(NettyNetwork.LEASE_SERVICE_ID);
-    control = new ControlClient(createRouter("control", network));
+    ClusterRouter controlRouter = createRouter("control", network);
+    controlRouter.selectGroups(Set.of(Frame.CONTROL_GROUP_ID));
+    control = new ControlClient(controlRouter);
     control.watchConfiguration(
         configuration ->
             network

@@ -2,6 +2,7 @@ package dev.leasehold.transport;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.leasehold.protocol.control.NodeRole;
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.protocol.shard.LinkMessage;
 import dev.leasehold.protocol.shard.Message;
@@ -9,19 +10,26 @@ import dev.leasehold.protocol.shard.ReplicaMessage;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps one connection to every store node and one link to every group's leader.
+ * Keeps one link to the leader of each selected group, and one connection to each of its replicas.
+ * By default it selects all groups, and connects to every store node.
  *
  * <p>Store nodes announce the groups that they lead, so a client follows an election within one
  * network delay, even if the old leader is silent. A router belongs to one loop; only {@link
@@ -31,22 +39,32 @@ public final class ClusterRouter implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterRouter.class);
   private static final long RECONNECT_DELAY_NANOS = 200_000_000L;
   private static final int MAX_UNANSWERED_PING_COUNT = 3;
+  private static final long MAINTENANCE_INTERVAL_NANOS = 2_000_000_000L;
 
   private final EventLoop loop;
   private final Network network;
   private final List<String> seedAddresses;
   private final Map<String, StoreConnection> stores = new LinkedHashMap<>();
+
+  /** Those whose connection has closed within {@link #RECONNECT_DELAY_NANOS}. */
+  private final Set<String> delayedAddresses = new HashSet<>();
+
   private final @Nullable Route[] routes = new Route[Frame.CONTROL_GROUP_ID + 1];
   private final Map<Long, PendingRequest> requests = new LinkedHashMap<>();
+  private final GroupSelection selection = new GroupSelection();
   private @Nullable Function<LinkMessage.Welcome, Link.Listener> listenerFactory;
   private Link.@Nullable Listener shardListener;
   private Link.@Nullable Listener controlListener;
   private volatile LinkMessage.@Nullable Welcome cluster;
   private long lastId;
   private boolean acceptsProvisionalMap;
+  private int searchIndex;
+  private boolean isStarted;
   private boolean isClosed;
 
-  private record Route(StoreConnection store, long term, long linkId, Link link) {}
+  /** {@code listener} is null if the link exists for requests only. */
+  private record Route(
+      StoreConnection store, long term, long linkId, Link link, Link.@Nullable Listener listener) {}
 
   private record PendingRequest(
       int groupId,
@@ -62,7 +80,11 @@ public final class ClusterRouter implements AutoCloseable {
 
   /** Starts a router that is used for requests only. */
   public void start() {
-    loop.execute(() -> seedAddresses.forEach(this::connectStore));
+    loop.execute(
+        () -> {
+          isStarted = true;
+          connectStores();
+        });
   }
 
   /**
@@ -72,6 +94,19 @@ public final class ClusterRouter implements AutoCloseable {
   public void start(Function<LinkMessage.Welcome, Link.Listener> listenerFactory) {
     this.listenerFactory = listenerFactory;
     start();
+  }
+
+  /**
+   * Limits the links to {@code groupIds} and the targets of recent requests. Call it on the loop,
+   * or before {@link #start}. The listeners learn of the change before it returns.
+   */
+  public void selectGroups(Set<Integer> groupIds) {
+    if (!selection.isRestricted()) {
+      loop.schedule(MAINTENANCE_INTERVAL_NANOS, this::maintainConnections);
+    }
+    selection.selectGroups(groupIds);
+    updateRoutes();
+    connectStores();
   }
 
   /** Sets the listener for the control group's link. Call it before {@link #start}. */
@@ -103,13 +138,15 @@ public final class ClusterRouter implements AutoCloseable {
     return route == null ? null : route.store().address;
   }
 
-  /** Shows every store node that {@code workerName} reaches it. See {@link LinkMessage.Ping}. */
-  public void pingStores(String workerName) {
+  /** Shows each connected store node that this process reaches it. See {@link LinkMessage.Ping}. */
+  public void pingStores(String nodeName, NodeRole role, List<Integer> shardIds) {
     Route control = routes[Frame.CONTROL_GROUP_ID];
     var ping =
         new LinkMessage.Ping(
-            workerName,
-            control != null && control.store().unansweredPingCount < MAX_UNANSWERED_PING_COUNT);
+            nodeName,
+            role,
+            control != null && control.store().unansweredPingCount < MAX_UNANSWERED_PING_COUNT,
+            shardIds);
     stores.values().forEach(store -> store.sendPing(ping));
   }
 
@@ -121,7 +158,15 @@ public final class ClusterRouter implements AutoCloseable {
         .toList();
   }
 
-  /** {@code storeAddress} must be one of {@link #listConnectedAddresses}. */
+  /** Returns those of {@link #listConnectedAddresses} that have a replica of the group. */
+  public List<String> listReplicaAddresses(int groupId) {
+    return stores.values().stream()
+        .filter(store -> store.mayHaveReplica(groupId))
+        .map(store -> store.address)
+        .toList();
+  }
+
+  /** {@code storeAddress} must be one of {@link #listReplicaAddresses}. */
   public void sendToReplica(String storeAddress, int shardId, Message message) {
     Link.create(requireNonNull(requireNonNull(stores.get(storeAddress)).connection), shardId, 0)
         .send(message);
@@ -153,7 +198,8 @@ public final class ClusterRouter implements AutoCloseable {
         body,
         timeout,
         message ->
-            listConnectedAddresses().forEach(address -> sendToReplica(address, groupId, message)));
+            listReplicaAddresses(groupId)
+                .forEach(address -> sendToReplica(address, groupId, message)));
   }
 
   private CompletableFuture<byte[]> startRequest(
@@ -161,6 +207,10 @@ public final class ClusterRouter implements AutoCloseable {
     CompletableFuture<byte[]> result = new CompletableFuture<>();
     loop.execute(
         () -> {
+          if (selection.addRequest(groupId, loop.getNanoTime() + timeout.toNanos())) {
+            updateRoute(groupId);
+            connectStores();
+          }
           LinkMessage.Request message = new LinkMessage.Request(++lastId, body);
           EventLoop.Cancellable timer =
               loop.schedule(
@@ -196,15 +246,86 @@ public final class ClusterRouter implements AutoCloseable {
         });
   }
 
+  private List<String> listMemberAddresses() {
+    return Stream.concat(
+            seedAddresses.stream(),
+            cluster == null ? Stream.empty() : cluster.storeAddresses().stream())
+        .distinct()
+        .toList();
+  }
+
+  /** Unites the reports of all connected nodes, because one that is cut off knows too few. */
+  private List<String> listNeededAddresses() {
+    Set<String> needed = new HashSet<>();
+    boolean hasLocations = false;
+    for (StoreConnection store : stores.values()) {
+      LinkMessage.ReplicaLocations locations = store.locations;
+      if (store.isAccepted && locations != null) {
+        hasLocations = true;
+        if (IntStream.range(0, routes.length)
+            .filter(selection::needsLink)
+            .anyMatch(store::mayHaveReplica)) {
+          needed.add(store.address);
+        }
+        locations
+            .groupIdsByAddress()
+            .forEach(
+                (address, groupIds) -> {
+                  if (groupIds.stream().anyMatch(selection::needsLink)) {
+                    needed.add(address);
+                  }
+                });
+      }
+    }
+    return hasLocations && selection.isRestricted()
+        ? listMemberAddresses().stream().filter(needed::contains).toList()
+        : listMemberAddresses();
+  }
+
+  private void connectStores() {
+    listNeededAddresses().forEach(this::connectStore);
+  }
+
   private void connectStore(String address) {
-    boolean isMember =
-        seedAddresses.contains(address)
-            || (cluster != null && cluster.storeAddresses().contains(address));
-    if (!isClosed && isMember && !stores.containsKey(address)) {
+    if (isStarted
+        && !isClosed
+        && !stores.containsKey(address)
+        && !delayedAddresses.contains(address)) {
       StoreConnection store = new StoreConnection(address);
       stores.put(address, store);
       network.connect(address, loop, store);
     }
+  }
+
+  /**
+   * Closes the connections that no link needs. While a group has no leader, it asks one further
+   * node each time, in case the group has moved and all connected nodes have missed that.
+   */
+  private void maintainConnections() {
+    if (isClosed) {
+      return;
+    }
+    loop.schedule(MAINTENANCE_INTERVAL_NANOS, this::maintainConnections);
+    selection.expireRequests(loop.getNanoTime());
+    updateRoutes();
+    List<String> needed = listNeededAddresses();
+    if (Arrays.stream(routes).anyMatch(Objects::nonNull)) {
+      List.copyOf(stores.values()).stream()
+          .filter(store -> store.isAccepted && !needed.contains(store.address))
+          .forEach(StoreConnection::closeConnection);
+    }
+    List<String> others =
+        listMemberAddresses().stream().filter(address -> !stores.containsKey(address)).toList();
+    if (cluster != null
+        && !others.isEmpty()
+        && cluster.shardMap().listGroupIds().stream()
+            .anyMatch(groupId -> selection.needsLink(groupId) && routes[groupId] == null)) {
+      connectStore(others.get(Math.floorMod(searchIndex++, others.size())));
+    }
+  }
+
+  private void updateRoutes() {
+    IntStream.range(0, routes.length).forEach(this::updateRoute);
   }
 
   private void reportStoreChange() {
@@ -214,6 +335,9 @@ public final class ClusterRouter implements AutoCloseable {
   }
 
   private Link.@Nullable Listener getListener(int groupId) {
+    if (!selection.isSelected(groupId)) {
+      return null;
+    }
     return groupId == Frame.CONTROL_GROUP_ID ? controlListener : shardListener;
   }
 
@@ -230,19 +354,22 @@ public final class ClusterRouter implements AutoCloseable {
     Link.Listener listener = getListener(groupId);
     if (current != null) {
       if (current.store().equals(leader) && current.term() == term) {
-        return;
+        if (selection.needsLink(groupId) && Objects.equals(current.listener(), listener)) {
+          return;
+        }
+        current.link().send(new LinkMessage.CloseLink());
       }
       routes[groupId] = null;
-      if (listener != null) {
-        listener.onLinkClosed(groupId);
+      if (current.listener() != null) {
+        current.listener().onLinkClosed(groupId);
       }
     }
-    if (leader == null || term == 0 || isClosed) {
+    if (leader == null || term == 0 || isClosed || !selection.needsLink(groupId)) {
       return;
     }
     long linkId = ++lastId;
     Link link = Link.create(requireNonNull(leader.connection), groupId, linkId);
-    routes[groupId] = new Route(leader, term, linkId, link);
+    routes[groupId] = new Route(leader, term, linkId, link, listener);
     link.send(new LinkMessage.OpenLink(term));
     if (listener != null) {
       listener.onLinkOpened(groupId, link);
@@ -279,6 +406,7 @@ public final class ClusterRouter implements AutoCloseable {
     private final long[] leaderTerms = new long[routes.length];
 
     private @Nullable Connection connection;
+    private LinkMessage.@Nullable ReplicaLocations locations;
     private boolean isAccepted;
 
     /** Includes the pings that were withheld because an earlier one is unanswered. */
@@ -304,6 +432,11 @@ public final class ClusterRouter implements AutoCloseable {
         case LinkMessage.LeaderAnnouncement announcement ->
             setLeaderTerm(frame.groupId(), announcement.term());
         case LinkMessage.LeaderResignation _ -> setLeaderTerm(frame.groupId(), 0);
+        case LinkMessage.ReplicaLocations latest -> {
+          locations = latest;
+          connectStores();
+          reportStoreChange();
+        }
         case LinkMessage.Pong _ -> unansweredPingCount = 0;
         case ReplicaMessage answer ->
             requireNonNull(shardListener).onReplicaMessage(frame.groupId(), answer);
@@ -314,11 +447,24 @@ public final class ClusterRouter implements AutoCloseable {
     @Override
     public void onClosed() {
       stores.remove(address);
+      delayedAddresses.add(address);
       for (int groupId = 0; groupId < leaderTerms.length; groupId++) {
         setLeaderTerm(groupId, 0);
       }
       reportStoreChange();
-      loop.schedule(RECONNECT_DELAY_NANOS, () -> connectStore(address));
+      loop.schedule(
+          RECONNECT_DELAY_NANOS,
+          () -> {
+            delayedAddresses.remove(address);
+            connectStores();
+          });
+    }
+
+    private boolean mayHaveReplica(int groupId) {
+      return isAccepted
+          && (locations == null
+              || locations.localGroupIds().contains(groupId)
+              || leaderTerms[groupId] > 0);
     }
 
     private void sendPing(LinkMessage.Ping ping) {
@@ -359,7 +505,8 @@ public final class ClusterRouter implements AutoCloseable {
       if (isFirst && listenerFactory != null) {
         shardListener = listenerFactory.apply(welcome);
       }
-      welcome.storeAddresses().forEach(ClusterRouter.this::connectStore);
+      // The locations follow at once, and may spare most connections.
+      loop.execute(ClusterRouter.this::connectStores);
       reportStoreChange();
     }
 

@@ -77,7 +77,7 @@ public interface Link {
     /** Receives the answers to {@link ClusterRouter#sendToReplica}. */
     default void onReplicaMessage(int groupId, ReplicaMessage message) {}
 
-    /** Follows each change of {@link ClusterRouter#listConnectedAddresses}. */
+    /** Follows each change of {@link ClusterRouter#listReplicaAddresses}. */
     default void onStoresChanged() {}
   }
 }

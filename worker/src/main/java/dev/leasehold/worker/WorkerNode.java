@@ -1,8 +1,10 @@
 package dev.leasehold.worker;
 
+import dev.leasehold.protocol.control.CellAssignment;
 import dev.leasehold.protocol.control.CostReport;
 import dev.leasehold.protocol.control.FunctionActivity;
 import dev.leasehold.protocol.control.NodeResult;
+import dev.leasehold.protocol.control.NodeRole;
 import dev.leasehold.protocol.control.ScriptLogEntry;
 import dev.leasehold.protocol.release.Release;
 import dev.leasehold.protocol.release.ReleaseManifest;
@@ -19,6 +21,7 @@ import dev.leasehold.worker.executor.ReleaseSource;
 import dev.leasehold.worker.executor.TurnHistory;
 import dev.leasehold.worker.executor.WorkerMemory;
 import dev.leasehold.worker.executor.WorkerMetrics;
+import dev.leasehold.worker.lease.CellMembership;
 import dev.leasehold.worker.lease.GatewayLinks;
 import dev.leasehold.worker.lease.LeaseRenewer;
 import io.micrometer.core.instrument.Gauge;
@@ -31,7 +34,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
@@ -76,11 +81,15 @@ public final class WorkerNode implements AutoCloseable {
   private final ClusterRouter leaseRouter;
   private final LeaseRenewer leaseRenewer;
   private final GatewayLinks gatewayLinks;
+  private final CellMembership membership;
   private final List<RunningExecutor> executors = new CopyOnWriteArrayList<>();
 
   private final WorkerMemory memory =
       new WorkerMemory(
           HeapUsage.MAX_BYTES, HeapUsage::getRetainedBytes, HeapUsage::isTooFullToLoad);
+
+  /** Its own lock guards it, because the lease loop must not wait while an executor is created. */
+  private final Set<Integer> servedShardIds = new TreeSet<>();
 
   // Guarded by this.
   private int startedExecutorCount;
@@ -103,9 +112,11 @@ public final class WorkerNode implements AutoCloseable {
     leaseRenewer =
         new LeaseRenewer(
             config.name(),
+            NodeRole.WORKER,
             leaseRouter,
             new ClusterRouter(leaseLoop, network, config.storeAddresses()));
     gatewayLinks = new GatewayLinks(leaseRenewer);
+    membership = new CellMembership(leaseRenewer, gatewayLinks, this::serveShards);
   }
 
   /**
@@ -175,7 +186,11 @@ public final class WorkerNode implements AutoCloseable {
     return gatewayLinks;
   }
 
-  /** Returns whether every executor can run turns for every shard. */
+  public void setCells(CellAssignment cells) {
+    membership.setAssignment(cells);
+  }
+
+  /** Returns whether every executor can run turns for every served shard. */
   public boolean isReady() {
     return streamExecutors().allMatch(ObjectExecutor::isReady);
   }
@@ -256,6 +271,14 @@ public final class WorkerNode implements AutoCloseable {
     background.shutdown();
   }
 
+  private void serveShards(Set<Integer> shardIds) {
+    synchronized (servedShardIds) {
+      servedShardIds.clear();
+      servedShardIds.addAll(shardIds);
+      streamExecutors().forEach(executor -> executor.serveShards(shardIds));
+    }
+  }
+
   private synchronized void startExecutor() {
     int number = ++startedExecutorCount;
     NettyEventLoop loop =
@@ -284,7 +307,10 @@ public final class WorkerNode implements AutoCloseable {
                 memory,
                 config.executorLimits()),
             history);
-    executors.add(new RunningExecutor(executor, loop, engine, history, number));
+    synchronized (servedShardIds) {
+      executors.add(new RunningExecutor(executor, loop, engine, history, number));
+      executor.serveShards(Set.copyOf(servedShardIds));
+    }
     executor.start();
     if (isDraining) {
       executor.drain();

@@ -1,10 +1,13 @@
 package dev.leasehold.cli.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.leasehold.cli.ClusterOptions;
 import dev.leasehold.cli.OutputOptions;
 import dev.leasehold.cli.Table;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -12,7 +15,7 @@ import picocli.CommandLine.Mixin;
 
 @Command(
     name = "status",
-    description = "Show nodes and shards, also while some are down or paused.")
+    description = "Show nodes, shards and their cells, also while some are down or paused.")
 final class ClusterStatusCommand implements Callable<Integer> {
   @Mixin private final ClusterOptions cluster = new ClusterOptions();
   @Mixin private final OutputOptions output = new OutputOptions();
@@ -28,13 +31,7 @@ final class ClusterStatusCommand implements Callable<Integer> {
         String.join(
             "\n\n",
             formatNodes(status),
-            Table.format(
-                status.path("shards"),
-                "id",
-                "leader",
-                "replicas",
-                "objectCount",
-                "queuedInputCount"),
+            formatShards(status),
             Table.format(
                 List.of(status),
                 "activeRelease",
@@ -49,6 +46,39 @@ final class ClusterStatusCommand implements Callable<Integer> {
 
   static String formatNodes(JsonNode status) {
     return Table.format(
-        status.path("nodes"), "name", "role", "up", "draining", "pid", "url", "activeObjectCount");
+        status.path("nodes"),
+        "name",
+        "role",
+        "up",
+        "draining",
+        "pid",
+        "url",
+        "activeObjectCount",
+        "zone",
+        "shards");
+  }
+
+  private static String formatShards(JsonNode status) {
+    List<JsonNode> rows = new ArrayList<>();
+    for (JsonNode shard : status.path("shards")) {
+      ObjectNode row = shard.deepCopy();
+      if (shard.has("workers")) {
+        row.put("workers", shard.path("workers").size() + " of " + shard.path("cell").size());
+        ArrayNode zones = row.putArray("workerZones");
+        shard
+            .path("workerCountsByZone")
+            .forEachEntry((zone, count) -> zones.add(zone + ":" + count));
+      }
+      rows.add(row);
+    }
+    return Table.format(
+        rows,
+        "id",
+        "leader",
+        "replicas",
+        "objectCount",
+        "queuedInputCount",
+        "workers",
+        "workerZones");
   }
 }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.leasehold.gateway.http.RouteResponse;
 import dev.leasehold.gateway.http.Routes;
 import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.control.CellAssignment;
 import dev.leasehold.protocol.control.ControlRequest;
 import dev.leasehold.protocol.control.ControlResponse;
 import dev.leasehold.protocol.control.ControlResponse.NodeStatus;
@@ -38,7 +39,8 @@ final class StatusRoutes {
   private final ControlClient control;
 
   /** Shown, with every node down, while the control group does not answer. */
-  private volatile List<NodeStatus> lastKnownNodes = List.of();
+  private volatile ControlResponse.Nodes lastKnownNodes =
+      new ControlResponse.Nodes(List.of(), CellAssignment.EMPTY);
 
   StatusRoutes(ClusterAccess cluster) {
     this.cluster = cluster;
@@ -68,9 +70,11 @@ final class StatusRoutes {
             .exceptionally(_ -> new ControlResponse.Failure(ErrorCode.UNAVAILABLE, "timeout"))
             .join();
     boolean hasControlLeader = registry instanceof ControlResponse.Nodes;
-    List<NodeStatus> nodes =
-        registry instanceof ControlResponse.Nodes listed ? listed.nodes() : lastKnownNodes;
-    lastKnownNodes = nodes;
+    ControlResponse.Nodes known =
+        registry instanceof ControlResponse.Nodes listed ? listed : lastKnownNodes;
+    lastKnownNodes = known;
+    List<NodeStatus> nodes = known.nodes();
+    CellStatus cells = new CellStatus(known);
 
     WorldSettings settings = control.getConfiguration().settings();
     ObjectNode status =
@@ -91,6 +95,7 @@ final class StatusRoutes {
       ShardResponse response = responses.get(shardId).join();
       ObjectNode row = shardRows.addObject().put("id", shardId);
       describeGroup(row, shardId, response instanceof ShardResponse.Status, nodes);
+      cells.describeShard(row, shardId, response);
       if (response instanceof ShardResponse.Status shard) {
         row.put("objectCount", shard.objectCount())
             .put("unownedObjectCount", shard.unownedObjectCount())
@@ -103,8 +108,10 @@ final class StatusRoutes {
     }
     List<ShardResponse> shards = responses.stream().map(CompletableFuture::join).toList();
     for (NodeStatus node : nodes) {
-      nodeRows.add(
-          describeNode(node, hasControlLeader && node.isUp(), countLeases(node.node(), shards)));
+      ObjectNode row =
+          describeNode(node, hasControlLeader && node.isUp(), countLeases(node.node(), shards));
+      cells.describeNode(row, node.node());
+      nodeRows.add(row);
     }
     return status;
   }

@@ -39,6 +39,7 @@ public final class Forwarder implements Link.Listener {
   private WorldView world = WorldView.INITIAL;
   private int subscriptionCount;
   private int watchCount;
+  private boolean isUseCheckScheduled;
 
   public Forwarder(EventLoop loop, ShardLinks links) {
     this.loop = loop;
@@ -57,9 +58,13 @@ public final class Forwarder implements Link.Listener {
     return this;
   }
 
-  /** Returns whether a call to any shard would be forwarded at once. */
+  /**
+   * Returns whether a call to any {@link ShardLinks#isSelected selected} shard would be forwarded
+   * at once.
+   */
   public boolean reachesEveryShard() {
-    return !shardCalls.isEmpty() && shardCalls.stream().allMatch(ShardCalls::isReachable);
+    return reachesAnyShard()
+        && shardCalls.stream().filter(ShardCalls::isSelected).allMatch(ShardCalls::isReachable);
   }
 
   public boolean reachesAnyShard() {
@@ -232,7 +237,25 @@ public final class Forwarder implements Link.Listener {
     }
   }
 
+  /** Keeps the links to all shards open while there are calls or subscriptions. */
+  private void recordUse() {
+    links.recordUse();
+    if (!isUseCheckScheduled) {
+      isUseCheckScheduled = true;
+      loop.schedule(
+          ShardLinks.USE_INTERVAL_NANOS,
+          () -> {
+            isUseCheckScheduled = false;
+            if (getPendingCallCount() + subscriptionCount > 0) {
+              recordUse();
+            }
+          });
+    }
+  }
+
+  /** Returns the shard of a request that is about to be forwarded. */
   private int getShardId(String objectId) {
+    recordUse();
     return requireNonNull(shardMap).getShardId(objectId);
   }
 

@@ -87,6 +87,10 @@ final class ShardCalls {
     nextTimeoutNanos = loop.getNanoTime();
   }
 
+  boolean isSelected() {
+    return links.isSelected(shardId);
+  }
+
   boolean isReachable() {
     return link != null && links.isConfirmed(shardId);
   }
@@ -394,6 +398,10 @@ final class ShardCalls {
     boolean isCutOff = isCutOff();
     if (isCutOff || nowNanos - nextTimeoutNanos >= 0) {
       expireCalls(isCutOff, nowNanos);
+    }
+    if (calls.isEmpty() && !isSelected()) {
+      // The link was closed for lack of clients, which is no outage.
+      outageStartNanos = null;
     }
     // Scans continue through an outage, so that its end is seen before the next one begins.
     if (!calls.isEmpty() || outageStartNanos != null) {

@@ -66,6 +66,10 @@ public sealed interface ControlChange {
   @Tag(6)
   record UpdateNodes(List<NodeInfo> nodes, List<String> removedNames) implements ControlChange {}
 
+  /** Proposed by the leader when workers have joined or left. */
+  @Tag(110)
+  record AssignCells(CellAssignment cells) implements ControlChange {}
+
   /** Proposed by the leader once every registered node supports {@code version}. */
   @Tag(20)
   record ActivateFormat(int version) implements ControlChange {}

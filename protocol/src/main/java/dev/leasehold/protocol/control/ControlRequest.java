@@ -20,8 +20,10 @@ public sealed interface ControlRequest {
   @Tag(0)
   record Poll(long knownVersion) implements ControlRequest {}
 
+  /** Answered with {@link ControlResponse.HeartbeatAccepted}. */
   @Tag(1)
-  record Heartbeat(NodeInfo node, NodeStatistics statistics, List<Integer> loadedReleases)
+  record Heartbeat(
+      NodeInfo node, NodeStatistics statistics, List<Integer> loadedReleases, long knownCellVersion)
       implements ControlRequest {}
 
   /**

@@ -37,7 +37,7 @@ public sealed interface ControlResponse {
   record NodeStatus(NodeInfo node, boolean isUp, @Nullable NodeStatistics statistics) {}
 
   @Tag(6)
-  record Nodes(List<NodeStatus> nodes) implements ControlResponse {}
+  record Nodes(List<NodeStatus> nodes, CellAssignment cells) implements ControlResponse {}
 
   /** {@code silentNodes} were sent the command and did not answer in time. */
   @Tag(7)
@@ -47,7 +47,13 @@ public sealed interface ControlResponse {
   @Tag(8)
   record EntryPage(List<ShardResponse.StorageEntry> entries) implements ControlResponse {}
 
-  /** Answers a heartbeat with the releases that any node has recently had loaded. */
+  /**
+   * Answers a heartbeat.
+   *
+   * @param loadedReleases those that any node has recently had loaded
+   * @param cells null unless the sender is a worker that knows another version
+   */
   @Tag(9)
-  record LoadedReleases(List<Integer> numbers) implements ControlResponse {}
+  record HeartbeatAccepted(List<Integer> loadedReleases, @Nullable CellAssignment cells)
+      implements ControlResponse {}
 }

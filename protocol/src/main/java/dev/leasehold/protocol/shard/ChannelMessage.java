@@ -34,6 +34,17 @@ public sealed interface ChannelMessage extends Message {
   @Tag(41)
   record Acknowledgement(long endSequence) implements ChannelMessage {}
 
+  /**
+   * Source to receiver: what the receiver's workers must know of the source. It is sent after each
+   * change, and at least once a second.
+   *
+   * @param workerCount see {@link ShardResponse.Workers#countsByShard}
+   * @param queueIds the source's feeds and services that the link has not named yet
+   */
+  @Tag(113)
+  record Report(int sourceShardId, int workerCount, boolean isDiskSpaceLow, List<String> queueIds)
+      implements ChannelMessage {}
+
   /** Source to receiver: chains of these objects of the receiver lead to congestion. */
   @Tag(42)
   record Congestion(WorkerMessage.Throttle throttle) implements ChannelMessage {}

@@ -2,7 +2,9 @@ package dev.leasehold.protocol.shard;
 
 import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.codec.Tag;
+import dev.leasehold.protocol.control.NodeRole;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Leader discovery and links. A link is a FIFO stream between one client and one term of a group's
@@ -30,6 +32,21 @@ public sealed interface LinkMessage extends Message {
   @Tag(4)
   record OpenLink(long term) implements LinkMessage {}
 
+  /** Closes the frame's link, and leaves its connection open. */
+  @Tag(110)
+  record CloseLink() implements LinkMessage {}
+
+  /**
+   * Where the replicas are, as far as the sender knows. It follows the {@link Welcome}, and is
+   * repeated after each change. Until it arrives, any node may have any replica.
+   *
+   * @param localGroupIds the groups of which the sender has a replica
+   * @param groupIdsByAddress those of the other store nodes
+   */
+  @Tag(111)
+  record ReplicaLocations(List<Integer> localGroupIds, Map<String, List<Integer>> groupIdsByAddress)
+      implements LinkMessage {}
+
   /** An idempotent request; {@code body} is a {@link ShardRequest} or a control request. */
   @Tag(5)
   record Request(long requestId, byte[] body) implements LinkMessage {}
@@ -38,13 +55,15 @@ public sealed interface LinkMessage extends Message {
   record Response(long requestId, byte[] body) implements LinkMessage {}
 
   /**
-   * Worker to any store node, beside its renewals: this worker reaches the node. The next one
-   * follows the {@link Pong}, so a connection that works in one direction counts as failed.
+   * Worker or gateway to a store node, beside its renewals: the sender reaches the node. The next
+   * one follows the {@link Pong}, so a connection that works in one direction counts as failed.
    *
    * @param reachesControlLeader false if the worker cannot fetch a new release
+   * @param shardIds the shards that the sender serves, or that a gateway forwards to
    */
   @Tag(7)
-  record Ping(String workerName, boolean reachesControlLeader) implements LinkMessage {
+  record Ping(String nodeName, NodeRole role, boolean reachesControlLeader, List<Integer> shardIds)
+      implements LinkMessage {
     public static final long MAX_INTERVAL_NANOS = 250_000_000L;
   }
 

@@ -25,6 +25,10 @@ public sealed interface ShardRequest {
   @Tag(0)
   record GetStatus() implements ShardRequest {}
 
+  /** Answered with {@link ShardResponse.Workers}, without confirming the leader. */
+  @Tag(110)
+  record ListWorkers() implements ShardRequest {}
+
   /** Answered with {@link ShardResponse.Done} once these or newer settings are committed. */
   @Tag(1)
   record SetSettings(WorldSettings settings) implements ShardRequest {}

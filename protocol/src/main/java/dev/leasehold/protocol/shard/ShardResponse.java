@@ -6,6 +6,7 @@ import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.codec.Tag;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Answers to {@link ShardRequest}s. Any request may be answered with {@link Failure}. */
@@ -58,6 +59,16 @@ public sealed interface ShardResponse {
       return openWorkCount == 0 && queuedInputCount == 0 && outboxMessageCount == 0;
     }
   }
+
+  /**
+   * The workers of this shard and of those that have recently reported to it.
+   *
+   * @param readyNames the workers to which this shard could grant an object now
+   * @param countsByShard the numbers of registered workers that are not draining
+   */
+  @Tag(110)
+  record Workers(List<String> readyNames, Map<Integer, Integer> countsByShard)
+      implements ShardResponse {}
 
   record ObjectSummary(ObjectHeader header, @Nullable String workerName) {}
 

@@ -155,6 +155,13 @@ public sealed interface WorkerMessage extends Message {
   record Drain(boolean isDraining) implements WorkerMessage {}
 
   /**
+   * Executor to leader: it has drained and uses no lease any more, so the registration can end
+   * without waiting for its expiry.
+   */
+  @Tag(112)
+  record Leave() implements WorkerMessage {}
+
+  /**
    * Leader to executor: new leases, each before the first delivery under it. A grant replaces any
    * activation with a lower epoch. The executor reads from any replica what its copies lack.
    */
@@ -248,15 +255,15 @@ public sealed interface WorkerMessage extends Message {
   record ChannelOutage(int durationMillis) implements WorkerMessage {}
 
   /**
-   * Leader to executor: these feeds and services exist. A link gets all of the shard's after {@link
-   * Attached}, and then each new one.
+   * Leader to executor: these feeds and services exist. A link gets those of all shards after
+   * {@link Attached}, and then each new one.
    */
   @Tag(60)
   record ExistingQueues(List<String> objectIds) implements WorkerMessage {}
 
   /**
-   * Leader to executor: the leader's disk is nearly full. It is repeated within {@code
-   * durationMillis} while that lasts.
+   * Leader to executor: the disk of some shard's leader is nearly full. It is repeated within
+   * {@code durationMillis} while that lasts.
    */
   @Tag(61)
   record LowDiskSpace(int durationMillis) implements WorkerMessage {}

@@ -5,6 +5,7 @@ import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.auth.Role;
 import dev.leasehold.protocol.auth.TokenKey;
 import dev.leasehold.protocol.codec.DecodingException;
+import dev.leasehold.protocol.control.CellAssignment;
 import dev.leasehold.protocol.control.ControlChange;
 import dev.leasehold.protocol.control.ControlRequest;
 import dev.leasehold.protocol.control.ControlResponse;
@@ -46,6 +47,8 @@ final class ControlLeader implements Leader {
   private final SettingsPublisher publisher;
   private final NodeMonitor monitor;
   private final CommandRelay relay;
+  private final ShardMap shardMap;
+  private final CellMembers cellMembers;
   private final Set<ClientSession> sessions = new LinkedHashSet<>();
 
   /** One per proposal in flight, in log order. */
@@ -84,7 +87,9 @@ final class ControlLeader implements Leader {
               awaitShardSettings();
               proposeOwnChange(new ControlChange.AdoptSettings(newer, loop.getTimeMillis()));
             });
-    this.monitor = new NodeMonitor(router, machine.getNodes(), sessions);
+    this.monitor = new NodeMonitor(router, machine.getNodes(), machine::getCells, sessions);
+    this.shardMap = shardMap;
+    this.cellMembers = new CellMembers(loop.getNanoTime());
     this.relay = new CommandRelay(loop);
     this.graceDeadlineNanos = loop.getNanoTime() + HEARTBEAT_GRACE_PERIOD.toNanos();
   }
@@ -184,6 +189,7 @@ final class ControlLeader implements Leader {
           publisher.runWhenCommitted(() -> responder.accept(result));
       case ControlChange.AddRelease _,
           ControlChange.AddTokenKey _,
+          ControlChange.AssignCells _,
           ControlChange.RecordDataLoss _,
           ControlChange.RepublishSettings _,
           ControlChange.RemoveTokenKey _ ->
@@ -282,6 +288,20 @@ final class ControlLeader implements Leader {
         });
   }
 
+  private void assignCells() {
+    if (loop.getNanoTime() - graceDeadlineNanos >= 0) {
+      CellAssignment cells =
+          cellMembers.planCells(
+              machine.getCells(),
+              shardMap.getShardIds(),
+              monitor.listRunningWorkers(),
+              loop.getNanoTime());
+      if (cells.version() != machine.getCells().version()) {
+        proposeOwnChange(new ControlChange.AssignCells(cells));
+      }
+    }
+  }
+
   private void runMaintenance() {
     if (isStopped) {
       return;
@@ -294,6 +314,7 @@ final class ControlLeader implements Leader {
     if (!responders.isEmpty()) {
       return;
     }
+    assignCells();
     ControlChange update = monitor.computeRegistryUpdate();
     int commonVersion = monitor.computeCommonFormatVersion();
     if (update != null) {

@@ -6,8 +6,10 @@ import static java.util.Objects.requireNonNullElse;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.auth.TokenKey;
+import dev.leasehold.protocol.codec.Added;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.codec.DecodingException;
+import dev.leasehold.protocol.control.CellAssignment;
 import dev.leasehold.protocol.control.ControlChange;
 import dev.leasehold.protocol.control.ControlRequest;
 import dev.leasehold.protocol.control.ControlResponse;
@@ -39,8 +41,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One replica of the control group: releases, world settings, token keys and the node registry.
  *
- * <p>Storage has one key for the {@link ControlState}, one for the registry and one per release. A
- * release stays in memory only until a checkpoint contains it.
+ * <p>Storage has one key for the {@link ControlState}, one for the registry and cells, and one per
+ * release. A release stays in memory only until a checkpoint contains it.
  */
 public final class ControlStateMachine implements StateMachine {
   private static final byte[] STATE_KEY = {'C'};
@@ -49,7 +51,7 @@ public final class ControlStateMachine implements StateMachine {
   private static final Codec<Release> RELEASE_CODEC = Codec.of(Release.class);
   private static final Codec<NodeTable> NODES_CODEC = Codec.of(NodeTable.class);
 
-  private record NodeTable(Map<String, NodeInfo> nodes) {}
+  private record NodeTable(Map<String, NodeInfo> nodes, @Added @Nullable CellAssignment cells) {}
 
   private final ShardMap shardMap;
   private final Supplier<ClusterRouter> routerFactory;
@@ -61,6 +63,7 @@ public final class ControlStateMachine implements StateMachine {
   /** By release number, what {@link #findReleaseWithHistory} has derived. */
   private final TreeMap<Integer, List<Release.ReplacedVersion>> derivedVersions = new TreeMap<>();
 
+  private CellAssignment cells = CellAssignment.EMPTY;
   private StorageView view;
   private boolean isDirty;
   private @Nullable ControlLeader leader;
@@ -79,7 +82,9 @@ public final class ControlStateMachine implements StateMachine {
     state = savedState == null ? new ControlState() : ControlState.decode(savedState);
     byte[] savedNodes = view.get(NODES_KEY);
     if (savedNodes != null) {
-      nodes.putAll(NODES_CODEC.decode(savedNodes).nodes());
+      NodeTable table = NODES_CODEC.decode(savedNodes);
+      nodes.putAll(table.nodes());
+      cells = requireNonNullElse(table.cells(), cells);
     }
   }
 
@@ -121,7 +126,8 @@ public final class ControlStateMachine implements StateMachine {
     if (result == null) {
       result = applyChange(request.change());
       isDirty = true;
-      if (!(request.change() instanceof ControlChange.UpdateNodes)) {
+      if (!(request.change() instanceof ControlChange.UpdateNodes
+          || request.change() instanceof ControlChange.AssignCells)) {
         state.saveResult(request.changeId(), result);
       }
     }
@@ -159,6 +165,10 @@ public final class ControlStateMachine implements StateMachine {
       case ControlChange.RecordDataLoss(long timeMillis) -> state.recordDataLoss(timeMillis);
       case ControlChange.RepublishSettings _ -> state.republishSettings();
       case ControlChange.AdoptSettings adopt -> adoptSettings(adopt);
+      case ControlChange.AssignCells assign -> {
+        cells = assign.cells();
+        yield new ControlResponse.Done();
+      }
       case ControlChange.UpdateNodes update -> {
         update.removedNames().forEach(nodes::remove);
         update.nodes().forEach(node -> nodes.put(node.name(), node));
@@ -196,7 +206,8 @@ public final class ControlStateMachine implements StateMachine {
     if (isDirty) {
       entries.add(new ShardResponse.StorageEntry(STATE_KEY, state.encode()));
       entries.add(
-          new ShardResponse.StorageEntry(NODES_KEY, NODES_CODEC.encode(new NodeTable(nodes))));
+          new ShardResponse.StorageEntry(
+              NODES_KEY, NODES_CODEC.encode(new NodeTable(nodes, cells))));
       releases.forEach(release -> entries.add(toEntry(release)));
       isDirty = false;
     }
@@ -256,6 +267,10 @@ public final class ControlStateMachine implements StateMachine {
 
   ControlState getState() {
     return state;
+  }
+
+  CellAssignment getCells() {
+    return cells;
   }
 
   /** Returns a live, read-only view of the registry by node name. */

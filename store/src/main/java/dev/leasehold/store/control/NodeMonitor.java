@@ -1,6 +1,7 @@
 package dev.leasehold.store.control;
 
 import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.control.CellAssignment;
 import dev.leasehold.protocol.control.ControlChange;
 import dev.leasehold.protocol.control.ControlRequest;
 import dev.leasehold.protocol.control.ControlResponse;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +54,7 @@ final class NodeMonitor {
   private final ClusterRouter router;
   private final EventLoop loop;
   private final Map<String, NodeInfo> registry;
+  private final Supplier<CellAssignment> cells;
   private final Set<ClientSession> openSessions;
   private final Map<String, Report> reports = new TreeMap<>();
 
@@ -61,7 +64,11 @@ final class NodeMonitor {
   private final long startNanos;
 
   NodeMonitor(
-      ClusterRouter router, Map<String, NodeInfo> registry, Set<ClientSession> openSessions) {
+      ClusterRouter router,
+      Map<String, NodeInfo> registry,
+      Supplier<CellAssignment> cells,
+      Set<ClientSession> openSessions) {
+    this.cells = cells;
     this.router = router;
     this.loop = router.getLoop();
     this.registry = registry;
@@ -92,14 +99,17 @@ final class NodeMonitor {
           "--name (%s) must be unique, but the %s at %s (pid %d) has it too"
               .formatted(node.name(), other.role().getLabel(), other.url(), other.pid()));
     }
-    return listLoadedReleases();
+    boolean needsCells =
+        node.role() == NodeRole.WORKER && heartbeat.knownCellVersion() != cells.get().version();
+    return new ControlResponse.HeartbeatAccepted(
+        listLoadedReleases(), needsCells ? cells.get() : null);
   }
 
-  private ControlResponse.LoadedReleases listLoadedReleases() {
+  private List<Integer> listLoadedReleases() {
     releaseReportNanos
         .values()
         .removeIf(timeNanos -> loop.getNanoTime() - timeNanos > RELEASE_RETENTION.toNanos());
-    return new ControlResponse.LoadedReleases(List.copyOf(releaseReportNanos.keySet()));
+    return List.copyOf(releaseReportNanos.keySet());
   }
 
   ControlResponse.Nodes listNodes() {
@@ -112,7 +122,22 @@ final class NodeMonitor {
                 name,
                 new ControlResponse.NodeStatus(
                     report.heartbeat().node(), isUp(report), report.heartbeat().statistics())));
-    return new ControlResponse.Nodes(List.copyOf(statuses.values()));
+    return new ControlResponse.Nodes(List.copyOf(statuses.values()), cells.get());
+  }
+
+  /** Returns the zone of each worker that is up and not draining. */
+  Map<String, @Nullable String> listRunningWorkers() {
+    Map<String, @Nullable String> zones = new TreeMap<>();
+    reports.forEach(
+        (name, report) -> {
+          NodeInfo node = report.heartbeat().node();
+          if (node.role() == NodeRole.WORKER
+              && isUp(report)
+              && !report.heartbeat().statistics().isDraining()) {
+            zones.put(name, node.zone());
+          }
+        });
+    return zones;
   }
 
   /**

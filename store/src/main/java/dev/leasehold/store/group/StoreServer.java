@@ -31,6 +31,7 @@ public final class StoreServer {
   private final Set<Connection> connections = new LinkedHashSet<>();
   private final WorkerPings pings = new WorkerPings();
   private LinkMessage.Welcome welcome;
+  private LinkMessage.@Nullable ReplicaLocations locations;
 
   public StoreServer(
       EventLoop loop, String clusterId, ShardMap shardMap, List<String> storeAddresses) {
@@ -80,6 +81,17 @@ public final class StoreServer {
     connections.forEach(connection -> Link.create(connection, 0, 0).send(welcome));
   }
 
+  /** Tells all clients where the replicas are, unless that has not changed. */
+  public void setReplicaLocations(LinkMessage.ReplicaLocations latest) {
+    loop.execute(
+        () -> {
+          if (!latest.equals(locations)) {
+            locations = latest;
+            connections.forEach(connection -> Link.create(connection, 0, 0).send(latest));
+          }
+        });
+  }
+
   /** Returns the latest ping of each worker that reaches this server. */
   public List<LinkMessage.Ping> listRecentPings() {
     return pings.listRecentPings(loop.getNanoTime());
@@ -98,6 +110,9 @@ public final class StoreServer {
       client = connection;
       connections.add(connection);
       Link.create(connection, 0, 0).send(welcome);
+      if (locations != null) {
+        Link.create(connection, 0, 0).send(locations);
+      }
       groups
           .values()
           .forEach(group -> group.getLoop().execute(() -> group.addConnection(connection)));

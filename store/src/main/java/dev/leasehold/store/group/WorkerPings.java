@@ -5,7 +5,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** The workers that reach a store node, by which leadership follows reachability. Thread-safe. */
+/**
+ * The workers and gateways that reach a store node, by which leadership follows reachability.
+ * Thread-safe.
+ */
 final class WorkerPings {
   private static final long TIMEOUT_NANOS = 700_000_000L;
 
@@ -18,7 +21,7 @@ final class WorkerPings {
   private final Map<String, ReceivedPing> latestPings = new ConcurrentHashMap<>();
 
   void addPing(LinkMessage.Ping ping, long nowNanos) {
-    latestPings.put(ping.workerName(), new ReceivedPing(ping, nowNanos));
+    latestPings.put(ping.nodeName(), new ReceivedPing(ping, nowNanos));
   }
 
   List<LinkMessage.Ping> listRecentPings(long nowNanos) {

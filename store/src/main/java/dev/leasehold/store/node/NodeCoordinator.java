@@ -372,9 +372,9 @@ public final class NodeCoordinator implements PeerTransport.Handler {
             .count();
     List<LinkMessage.Ping> pings =
         servers.stream().flatMap(server -> server.listRecentPings().stream()).toList();
-    return new Reachability(
-        pings.size(),
-        (int) pings.stream().filter(LinkMessage.Ping::reachesControlLeader).count(),
+    return Reachability.countPings(
+        pings,
+        listReplicas().stream().map(ReplicaStatus::groupId).toList(),
         peers.size(),
         (int) leaderCount);
   }
@@ -390,6 +390,9 @@ public final class NodeCoordinator implements PeerTransport.Handler {
     NodeStatus status = getLocalStatus();
     stopIfReplaced(status);
     status.replicas().forEach(this::updateGroupDisk);
+    LinkMessage.ReplicaLocations locations =
+        ReplicaStatus.locateReplicas(status, transport.listStatuses());
+    servers.forEach(server -> server.setReplicaLocations(locations));
     boolean isLossRecorded = checkLossRecorded(status);
     if (isLossRecorded) {
       recoveringPeerNames.removeIf(name -> transport.findStatus(name) == null);

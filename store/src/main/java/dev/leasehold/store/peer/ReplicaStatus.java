@@ -1,8 +1,11 @@
 package dev.leasehold.store.peer;
 
+import dev.leasehold.protocol.shard.LinkMessage;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +42,20 @@ public record ReplicaStatus(
 
   public boolean isCurrent() {
     return lagMillis < MAX_CURRENT_LAG_MILLIS;
+  }
+
+  /**
+   * Returns what {@code local} tells its clients of the replicas that it and {@code peers} have.
+   */
+  public static LinkMessage.ReplicaLocations locateReplicas(
+      PeerMessage.NodeStatus local, List<PeerMessage.NodeStatus> peers) {
+    Map<String, List<Integer>> groupIdsByAddress = new TreeMap<>();
+    peers.forEach(peer -> groupIdsByAddress.put(peer.address(), listGroupIds(peer)));
+    return new LinkMessage.ReplicaLocations(listGroupIds(local), groupIdsByAddress);
+  }
+
+  private static List<Integer> listGroupIds(PeerMessage.NodeStatus node) {
+    return node.replicas().stream().map(ReplicaStatus::groupId).toList();
   }
 
   /**

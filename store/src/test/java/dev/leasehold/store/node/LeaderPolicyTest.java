@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.store.peer.GroupConfiguration;
+import dev.leasehold.protocol.control.NodeRole;
+import dev.leasehold.protocol.shard.LinkMessage;
 import dev.leasehold.store.peer.PeerMessage.NodeStatus;
 import dev.leasehold.store.peer.Reachability;
 import dev.leasehold.store.peer.ReplicaStatus;
@@ -47,6 +49,43 @@ class LeaderPolicyTest {
         reachability,
         List.of(),
         replicas);
+  }
+
+  @Test
+  void comparesOnlyTheWorkersOfTheShard() {
+    NodeStatus leader = createNode("a", countPings(8, 0, 2), 1, 0);
+    NodeStatus controlReplica = createNode("b", countPings(8, 200, 2), 1, 0);
+    assertThat(
+            new LeaderPolicy(0, List.of(leader, controlReplica))
+                .chooseTransfer(leader, List.of(controlReplica)))
+        .isNull();
+
+    NodeStatus cutOff = createNode("c", countPings(2, 200, 2), 1, 0);
+    assertThat(new LeaderPolicy(0, List.of(cutOff, leader)).chooseTransfer(cutOff, List.of(leader)))
+        .isEqualTo(new LeaderPolicy.Transfer("a", LeaderPolicy.Reason.WORKERS));
+  }
+
+  @Test
+  void movesShardFromLeaderThatGatewaysDoNotReach() {
+    NodeStatus leader = createNode("a", countPings(30, 0, 0), 1, 0);
+    NodeStatus peer = createNode("b", countPings(30, 0, 2), 1, 0);
+    assertThat(new LeaderPolicy(0, List.of(leader, peer)).chooseTransfer(leader, List.of(peer)))
+        .isEqualTo(new LeaderPolicy.Transfer("b", LeaderPolicy.Reason.WORKERS));
+  }
+
+  /** Returns the reachability of a replica of shard 0. */
+  private static Reachability countPings(int workerCount, int otherWorkerCount, int gatewayCount) {
+    List<LinkMessage.Ping> pings = new ArrayList<>();
+    pings.addAll(
+        Collections.nCopies(
+            workerCount, new LinkMessage.Ping("", NodeRole.WORKER, true, List.of(0))));
+    pings.addAll(
+        Collections.nCopies(
+            otherWorkerCount, new LinkMessage.Ping("", NodeRole.WORKER, true, List.of(1))));
+    pings.addAll(
+        Collections.nCopies(
+            gatewayCount, new LinkMessage.Ping("", NodeRole.GATEWAY, true, List.of(0, 1))));
+    return Reachability.countPings(pings, List.of(0), 2, 4);
   }
 
   @Test

@@ -18,7 +18,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * A local cluster that runs the {@link TestWorld}, with a {@link PartitionProxy} between its nodes.
  */
 public final class ProxiedCluster implements AutoCloseable {
-  private static final int WORKER_COUNT = 3;
+  public static final int WORKER_COUNT = 3;
 
   /**
    * Lets many small clusters share one machine, and six restarted nodes two cores. See
@@ -61,7 +61,11 @@ public final class ProxiedCluster implements AutoCloseable {
   public static ProxiedCluster start(
       Path directory, int storeCount, int shardCount, boolean fullSize)
       throws IOException, InterruptedException {
-    ClusterSize size = new ClusterSize(WORKER_COUNT, storeCount, shardCount);
+    return start(directory, new ClusterSize(WORKER_COUNT, storeCount, shardCount), fullSize);
+  }
+
+  public static ProxiedCluster start(Path directory, ClusterSize size, boolean fullSize)
+      throws IOException, InterruptedException {
     ProxiedCluster cluster = new ProxiedCluster(LocalCluster.create(directory, size, 0), fullSize);
     try {
       cluster.restoreAllNodes();
@@ -138,7 +142,7 @@ public final class ProxiedCluster implements AutoCloseable {
     }
   }
 
-  private JsonNode fetchCompleteStatus() throws Exception {
+  JsonNode fetchCompleteStatus() throws Exception {
     List<JsonNode> statuses = new ArrayList<>();
     Liveness.waitUntil(
         "every shard has a leader",

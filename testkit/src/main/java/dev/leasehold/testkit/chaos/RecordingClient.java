@@ -209,7 +209,7 @@ public final class RecordingClient implements AutoCloseable {
   }
 
   private LocalNode pickGateway() {
-    List<LocalNode> workers = cluster.getWorkers();
-    return workers.get(ThreadLocalRandom.current().nextInt(workers.size()));
+    List<LocalNode> nodes = cluster.getClientNodes();
+    return nodes.get(ThreadLocalRandom.current().nextInt(nodes.size()));
   }
 }

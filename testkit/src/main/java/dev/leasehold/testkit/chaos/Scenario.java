@@ -30,6 +30,10 @@ public enum Scenario {
   LONG_STOP,
   ROLLING_RESTART,
   RANDOM,
+  /** Needs two gateways. */
+  GATEWAY_FAILURE,
+  /** Needs so many workers that some do not serve shard 0. */
+  CELL_LOSS,
   /** Leaves the cluster with a fourth worker. */
   SCALE_OUT,
   /** Leaves the cluster with a fourth store node. */
@@ -68,6 +72,8 @@ public enum Scenario {
         case HOT_SWAP -> MaintenanceScenarios.deployMigration(run);
         case SCALE_OUT -> MaintenanceScenarios.addWorker(run);
         case ZONES -> MaintenanceScenarios.assignZones(run);
+        case GATEWAY_FAILURE -> CellScenarios.failGateway(run);
+        case CELL_LOSS -> CellScenarios.killCell(run);
         case RANDOM -> new RandomFaults(run).injectFaults();
       }
     }

@@ -150,7 +150,7 @@ final class ScenarioRun implements AutoCloseable {
   void isolateNode(String name, Task action) throws Exception {
     cluster.isolateNode(name);
     runFault(
-        nodes.getWorkers().contains(nodes.getNode(name))
+        nodes.getApiNodes().contains(nodes.getNode(name))
             ? HistoryEvent.Fault.ISOLATE_WORKER
             : "isolate-store",
         name,

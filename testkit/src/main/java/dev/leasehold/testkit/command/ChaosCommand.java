@@ -2,6 +2,7 @@ package dev.leasehold.testkit.command;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.leasehold.admin.cluster.ClusterSize;
 import dev.leasehold.admin.concurrent.Task;
 import dev.leasehold.cli.ExtensionCommand;
 import dev.leasehold.cli.OutputOptions;
@@ -75,6 +76,19 @@ public final class ChaosCommand implements ExtensionCommand {
   private int shardCount = 3;
 
   @Option(
+      names = "--workers",
+      paramLabel = "N",
+      description =
+          "Number of workers, at least 3. Above 8, they form cells (default: ${DEFAULT-VALUE}).")
+  private int workerCount = ProxiedCluster.WORKER_COUNT;
+
+  @Option(
+      names = "--gateways",
+      paramLabel = "N",
+      description = "Number of gateways (default: ${DEFAULT-VALUE}, so the load uses the workers).")
+  private int gatewayCount;
+
+  @Option(
       names = "--data-dir",
       paramLabel = "DIR",
       description = "Keep data, logs and histories here (default: a temporary directory).")
@@ -104,6 +118,11 @@ public final class ChaosCommand implements ExtensionCommand {
       throw new IllegalArgumentException(
           "--stores (%d) must be 3 or 5, and 3 for the scenario zones".formatted(storeCount));
     }
+    if (workerCount < ProxiedCluster.WORKER_COUNT) {
+      throw new IllegalArgumentException(
+          "--workers (%d) must be at least %d".formatted(workerCount, ProxiedCluster.WORKER_COUNT));
+    }
+    ClusterSize size = new ClusterSize(workerCount, storeCount, shardCount, gatewayCount);
     Path directory =
         dataDirectory == null ? Files.createTempDirectory("leasehold-chaos-") : dataDirectory;
     String title =
@@ -115,8 +134,7 @@ public final class ChaosCommand implements ExtensionCommand {
             title,
             directory,
             () -> {
-              try (ProxiedCluster cluster =
-                  ProxiedCluster.start(directory, storeCount, shardCount, fullSize)) {
+              try (ProxiedCluster cluster = ProxiedCluster.start(directory, size, fullSize)) {
                 for (Scenario scenario : scenarios) {
                   cluster.restoreAllNodes();
                   printProgress("scenario " + scenario);

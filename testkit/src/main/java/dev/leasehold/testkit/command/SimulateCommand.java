@@ -53,6 +53,11 @@ public final class SimulateCommand implements ExtensionCommand {
       description = "Write the first seed's history as JSON Lines.")
   private @Nullable Path historyFile;
 
+  @Option(
+      names = "--cells",
+      description = "Use gateways, and 16 to 24 workers that each serve some of the shards.")
+  private boolean hasCells;
+
   @Mixin private final OutputOptions output = new OutputOptions();
 
   private final AtomicInteger nextIndex = new AtomicInteger();
@@ -120,7 +125,9 @@ public final class SimulateCommand implements ExtensionCommand {
       for (int index = nextIndex.getAndIncrement();
           index < seedCount && failedSeeds.size() < MAX_FAILURE_COUNT;
           index = nextIndex.getAndIncrement()) {
-        recordResult(Simulation.runSeed(firstSeed + index, world));
+        long seed = firstSeed + index;
+        recordResult(
+            hasCells ? Simulation.runSeedWithCells(seed, world) : Simulation.runSeed(seed, world));
       }
     } catch (IOException error) {
       throw new UncheckedIOException(error);
@@ -140,8 +147,8 @@ public final class SimulateCommand implements ExtensionCommand {
     if (result.failure() != null) {
       failedSeeds.add(result.seed());
       System.err.printf(
-          "Seed %d failed:%n%s%nReplay: leasehold simulate --seed %d%n",
-          result.seed(), result.failure(), result.seed());
+          "Seed %d failed:%n%s%nReplay: leasehold simulate --seed %d%s%n",
+          result.seed(), result.failure(), result.seed(), hasCells ? " --cells" : "");
     } else if (++passedCount % PROGRESS_INTERVAL == 0) {
       System.err.printf("%d of %d seeds passed%n", passedCount, seedCount);
     }

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 /** Injects overlapping faults. The seed selects which kinds occur, and how often. */
 final class FaultInjector {
   private static final int MAX_WORKER_COUNT = 8;
+  private static final int MAX_CELL_WORKER_COUNT = 40;
 
   private final SimulatedCluster cluster;
   private final SplittableRandom random;
@@ -48,7 +49,13 @@ final class FaultInjector {
     PAUSE_ACROSS_ELECTION,
     SLOW_COMMITS,
     OVERLOAD,
-    BACKUP
+    BACKUP,
+    // The remaining kinds occur only in a cluster with gateways and cells.
+    KILL_GATEWAY,
+    ISOLATE_GATEWAY,
+    KILL_CELL,
+    CONTROL_OUTAGE,
+    SHUFFLE_CELLS
   }
 
   /** {@code startChains} starts long call chains, for a fault to interrupt. */
@@ -58,6 +65,9 @@ final class FaultInjector {
     this.random = cluster.random;
     this.history = history;
     List<FaultKind> kinds = Arrays.asList(FaultKind.values());
+    if (cluster.gateways.isEmpty()) {
+      kinds = kinds.subList(0, FaultKind.KILL_GATEWAY.ordinal());
+    }
     Collections.shuffle(kinds, random);
     enabledKinds = kinds.subList(0, random.nextInt(3, kinds.size() + 1));
   }
@@ -87,14 +97,17 @@ final class FaultInjector {
   }
 
   /**
-   * Injects faults that last until {@link #stop}, but spare a connected majority of the stores and
+   * Injects faults that last until {@link #stop}, but spare a connected majority of each shard and
    * one worker, which it returns.
    */
   SimulatedWorker injectMinorityFaults() {
     List<String> stores = new ArrayList<>(cluster.storeNames);
     Collections.shuffle(stores, random);
     SimulatedWorker worker = cluster.pickRandom(cluster.workers.values());
-    Set<String> spared = new HashSet<>(stores.subList(0, stores.size() / 2 + 1));
+    Set<String> spared = new HashSet<>();
+    while (!cluster.hasMajorityOfEveryShard(spared)) {
+      spared.add(stores.get(spared.size()));
+    }
     spared.add(worker.process.name);
     for (String name : cluster.listNodeNames()) {
       if (!spared.contains(name)) {
@@ -127,6 +140,28 @@ final class FaultInjector {
     String node = cluster.pickRandom(cluster.listNodeNames());
     switch (kind) {
       case KILL_WORKER -> killNode(kind, worker);
+      // The checkers expect of a gateway what they expect of a worker's.
+      case KILL_GATEWAY ->
+          killNode(FaultKind.KILL_WORKER, cluster.pickRandom(cluster.gateways.keySet()));
+      case ISOLATE_GATEWAY ->
+          partitionNodes(
+              FaultKind.ISOLATE_WORKER,
+              List.of(cluster.pickRandom(cluster.gateways.keySet())),
+              cluster.storeNames);
+      case KILL_CELL ->
+          cluster
+              .cells
+              .getAssignment()
+              .listCell(random.nextInt(cluster.shards.size()))
+              .forEach(name -> killNode(FaultKind.KILL_WORKER, name));
+      case CONTROL_OUTAGE -> {
+        cluster.cells.isControlGroupDown = true;
+        scheduleRecovery(kind, "", () -> cluster.cells.isControlGroupDown = false);
+      }
+      case SHUFFLE_CELLS -> {
+        cluster.cells.shuffleCells(random);
+        recordFault(kind, "", cluster.getTimeMicros());
+      }
       case KILL_STORE -> killNode(kind, cluster.pickRandom(cluster.storeNames));
       case KILL_ALL -> {
         if (random.nextInt(3) == 0) {
@@ -197,7 +232,8 @@ final class FaultInjector {
               cluster.getProcess(random.nextBoolean() ? worker : cluster.storeNames.getFirst()));
       case HOT_SWAP -> deployRelease();
       case ADD_WORKER -> {
-        if (cluster.workers.size() < MAX_WORKER_COUNT) {
+        if (cluster.workers.size()
+            < (cluster.gateways.isEmpty() ? MAX_WORKER_COUNT : MAX_CELL_WORKER_COUNT)) {
           cluster.startNode("worker-" + cluster.workers.size());
           recordFault(kind, "", cluster.getTimeMicros());
         }

@@ -32,7 +32,7 @@ final class SimulatedClient {
   private final SimulatedCluster cluster;
   private final List<HistoryEvent> history;
   private final List<String> subscribedObjectIds = new ArrayList<>();
-  private @Nullable SimulatedWorker fixedGateway;
+  private @Nullable SimulatedApiNode fixedGateway;
   private long attemptCount;
   private int openOperationCount;
 
@@ -46,7 +46,7 @@ final class SimulatedClient {
   }
 
   /** Sends all later attempts through {@code gateway}, or through random workers if it is null. */
-  void setGateway(@Nullable SimulatedWorker gateway) {
+  void setGateway(@Nullable SimulatedApiNode gateway) {
     fixedGateway = gateway;
   }
 
@@ -109,12 +109,12 @@ final class SimulatedClient {
     new SimulatedSubscriber(cluster, history, objectId).maintainSubscription();
   }
 
-  private SimulatedWorker selectGateway() {
-    return fixedGateway != null ? fixedGateway : cluster.pickRandom(cluster.workers.values());
+  private SimulatedApiNode selectGateway() {
+    return fixedGateway != null ? fixedGateway : cluster.pickApiNode();
   }
 
   private void sendAttempt(Operation operation, int remainingAttempts) {
-    SimulatedWorker worker = selectGateway();
+    SimulatedApiNode worker = selectGateway();
     long attemptId = ++attemptCount;
     history.add(
         new HistoryEvent.Invocation(

@@ -9,12 +9,14 @@ import dev.leasehold.gateway.forwarding.WorldView;
 import dev.leasehold.gateway.json.Arguments;
 import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.auth.Role;
+import dev.leasehold.protocol.control.NodeRole;
 import dev.leasehold.protocol.control.ScriptLogEntry;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ObjectRequest;
 import dev.leasehold.protocol.release.Release;
 import dev.leasehold.protocol.shard.CallKey;
 import dev.leasehold.protocol.shard.GatewayMessage;
+import dev.leasehold.protocol.shard.LinkMessage;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.protocol.shard.WorldSettings;
@@ -41,8 +43,10 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -52,6 +56,7 @@ import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The production shard, worker and forwarding code on a simulated network, clock, disk and
@@ -64,8 +69,9 @@ public final class SimulatedCluster {
   static final long LARGE_HEAP_BYTES = 1L << 31;
 
   /** Follows a store node's name in the address of its clocked service. */
-  private static final String CLOCKED_SUFFIX = "/clocked";
+  static final String CLOCKED_SUFFIX = "/clocked";
 
+  private static final String GATEWAY_PREFIX = "gateway-";
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   final Scheduler scheduler = new Scheduler();
@@ -74,6 +80,8 @@ public final class SimulatedCluster {
   final List<SimulatedGroup> shards = new ArrayList<>();
   final List<String> storeNames;
   final Map<String, SimulatedWorker> workers = new TreeMap<>();
+  final Map<String, SimulatedApiNode> gateways = new TreeMap<>();
+  final SimulatedCells cells;
   final Map<String, StoreServer> servers = new TreeMap<>();
   private final Map<String, SimulatedProcess> processes = new TreeMap<>();
   private final List<ReplicaComparison> comparisons = new ArrayList<>();
@@ -89,6 +97,9 @@ public final class SimulatedCluster {
   /** Whether the store nodes report that their disks are nearly full. */
   boolean isDiskSpaceLow;
 
+  /** The shards whose replicas report that even without {@link #isDiskSpaceLow}. */
+  final Set<Integer> lowDiskShardIds = new HashSet<>();
+
   /** The free space that each store node reports. */
   long freeDiskBytes = Long.MAX_VALUE;
 
@@ -101,6 +112,7 @@ public final class SimulatedCluster {
    * @param shardHeapBytes draws the heap of a replica, at each of its starts
    * @param checksState whether each replica is a {@link CheckedShard}, whose cost per step grows
    *     with the number of active objects and messages
+   * @param replicaCount the number of consecutive store nodes that have a replica of one shard
    */
   public record Options(
       int storeCount,
@@ -109,7 +121,29 @@ public final class SimulatedCluster {
       long maxLatencyNanos,
       ExecutorLimits limits,
       ToLongFunction<RandomGenerator> shardHeapBytes,
-      boolean checksState) {
+      boolean checksState,
+      int gatewayCount,
+      int replicaCount) {
+    public Options(
+        int storeCount,
+        int shardCount,
+        int workerCount,
+        long maxLatencyNanos,
+        ExecutorLimits limits,
+        ToLongFunction<RandomGenerator> shardHeapBytes,
+        boolean checksState) {
+      this(
+          storeCount,
+          shardCount,
+          workerCount,
+          maxLatencyNanos,
+          limits,
+          shardHeapBytes,
+          checksState,
+          0,
+          storeCount);
+    }
+
     public Options(
         int storeCount,
         int shardCount,
@@ -124,6 +158,20 @@ public final class SimulatedCluster {
           limits,
           _ -> LARGE_HEAP_BYTES,
           false);
+    }
+
+    public Options withLayout(
+        int newStoreCount, int newWorkerCount, int newGatewayCount, int newReplicaCount) {
+      return new Options(
+          newStoreCount,
+          shardCount,
+          newWorkerCount,
+          maxLatencyNanos,
+          limits,
+          shardHeapBytes,
+          checksState,
+          newGatewayCount,
+          newReplicaCount);
     }
 
     public static Options createDefault(ExecutorLimits limits) {
@@ -155,6 +203,7 @@ public final class SimulatedCluster {
       shards.add(new SimulatedGroup(scheduler, network, random.split()));
       comparisons.add(new ReplicaComparison(shardId));
     }
+    cells = new SimulatedCells(workers, scheduler, options.shardCount());
     operatorRouter =
         new ClusterRouter(new SimulatedProcess("operator", scheduler, 0), network, storeNames);
   }
@@ -196,6 +245,10 @@ public final class SimulatedCluster {
     for (int index = 0; index < options.workerCount(); index++) {
       startNode("worker-" + index);
     }
+    for (int index = 0; index < options.gatewayCount(); index++) {
+      startNode(GATEWAY_PREFIX + index);
+    }
+    cells.updateAssignment();
     operatorRouter.start();
     waitFor(settingsPublisher.get());
     runUntil(
@@ -211,7 +264,7 @@ public final class SimulatedCluster {
     return scriptLog;
   }
 
-  /** Starts a killed node again, or a new worker. */
+  /** Starts a killed node again, or a new worker or gateway. */
   public void startNode(String name) {
     SimulatedProcess process =
         new SimulatedProcess(name, scheduler, random.nextLong(-(1L << 60), 1L << 60));
@@ -226,11 +279,22 @@ public final class SimulatedCluster {
               (address, loop, listener) ->
                   network.connect(address + CLOCKED_SUFFIX, loop, listener),
               process);
+      Function<EventLoop, ClusterRouter> dataRouterFactory =
+          loop -> new ClusterRouter(loop, dataNetwork, storeNames);
+      if (name.startsWith(GATEWAY_PREFIX)) {
+        var gateway =
+            new SimulatedApiNode(
+                NodeRole.GATEWAY, process, routerFactory.apply(process), dataRouterFactory);
+        gateway.startGateway();
+        gateways.put(name, gateway);
+        publishSettings(gateway);
+        return;
+      }
       SimulatedWorker worker =
           new SimulatedWorker(
               process,
               routerFactory.apply(process),
-              loop -> new ClusterRouter(loop, dataNetwork, storeNames),
+              dataRouterFactory,
               random.split(),
               world,
               options.limits(),
@@ -255,7 +319,9 @@ public final class SimulatedCluster {
   }
 
   public CompletableFuture<?> drainWorker(String name) {
-    return requireNonNull(workers.get(name)).executor.drain();
+    SimulatedWorker worker = requireNonNull(workers.get(name));
+    worker.isDraining = true;
+    return worker.executor.drain();
   }
 
   /** Makes a worker wait for the sources of every release until {@code delay} completes. */
@@ -280,6 +346,7 @@ public final class SimulatedCluster {
   public CompletableFuture<?> changeSettings(WorldSettings newSettings) {
     settings = newSettings;
     workers.values().forEach(this::publishSettings);
+    gateways.values().forEach(this::publishSettings);
     return CompletableFuture.allOf(
         IntStream.range(0, shards.size())
             .mapToObj(
@@ -298,7 +365,7 @@ public final class SimulatedCluster {
   public CompletableFuture<ObjectReply> submitCall(
       String objectId, String method, String arguments, CallKey key) {
     return submit(
-        findRunningWorker(),
+        findRunningApiNode(),
         Call.createInvocation(
             Role.SERVICE,
             objectId,
@@ -310,11 +377,11 @@ public final class SimulatedCluster {
 
   public CompletableFuture<ObjectReply> submitRequest(
       String objectId, GatewayMessage.CallMode mode, ObjectRequest request) {
-    return submitRequest(findRunningWorker(), objectId, mode, request);
+    return submitRequest(findRunningApiNode(), objectId, mode, request);
   }
 
   CompletableFuture<ObjectReply> submitRequest(
-      SimulatedWorker gateway,
+      SimulatedApiNode gateway,
       String objectId,
       GatewayMessage.CallMode mode,
       ObjectRequest request) {
@@ -433,24 +500,50 @@ public final class SimulatedCluster {
     return List.copyOf(elements).get(random.nextInt(elements.size()));
   }
 
+  /** Picks a gateway three times in four, if there is one, and otherwise a worker. */
+  SimulatedApiNode pickApiNode() {
+    return gateways.isEmpty() || random.nextInt(4) == 0
+        ? pickRandom(workers.values())
+        : pickRandom(gateways.values());
+  }
+
+  List<Integer> listHostedShards(String storeName) {
+    int storeIndex = storeNames.indexOf(storeName);
+    return IntStream.range(0, shards.size())
+        .filter(
+            shardId ->
+                Math.floorMod(storeIndex - shardId * options.replicaCount(), storeNames.size())
+                    < options.replicaCount())
+        .boxed()
+        .toList();
+  }
+
+  boolean hasMajorityOfEveryShard(Collection<String> names) {
+    return IntStream.range(0, shards.size())
+        .allMatch(
+            shardId ->
+                names.stream().filter(name -> listHostedShards(name).contains(shardId)).count()
+                    > options.replicaCount() / 2);
+  }
+
   private CallKey createCallKey() {
     return new CallKey("service", "call-" + ++callCount);
   }
 
-  private SimulatedWorker findRunningWorker() {
-    return workers.values().stream()
+  private SimulatedApiNode findRunningApiNode() {
+    return Stream.concat(gateways.values().stream(), workers.values().stream())
         .filter(worker -> worker.process.isRunning())
         .findFirst()
         .orElseThrow();
   }
 
-  private static CompletableFuture<ObjectReply> submit(SimulatedWorker gateway, Call call) {
+  private static CompletableFuture<ObjectReply> submit(SimulatedApiNode gateway, Call call) {
     CompletableFuture<ObjectReply> reply = new CompletableFuture<>();
     gateway.forwarder.submitCall(call, reply::complete);
     return reply;
   }
 
-  private void publishSettings(SimulatedWorker worker) {
+  private void publishSettings(SimulatedApiNode worker) {
     if (settings.activeRelease() > 0) {
       Release active = world.getRelease(settings.activeRelease());
       WorldView view =
@@ -480,7 +573,11 @@ public final class SimulatedCluster {
     servers.put(process.name, server);
     FrameClock clock = new FrameClock(process::getNanoTime);
     OutputBudget outputBudget = new OutputBudget(LARGE_HEAP_BYTES);
-    for (int shardId = 0; shardId < shards.size(); shardId++) {
+    Map<String, List<Integer>> locations = new TreeMap<>();
+    storeNames.forEach(name -> locations.put(name, listHostedShards(name)));
+    server.setReplicaLocations(
+        new LinkMessage.ReplicaLocations(listHostedShards(process.name), locations));
+    for (int shardId : listHostedShards(process.name)) {
       ShardContext context =
           new ShardContext(
               shardId,
@@ -492,7 +589,7 @@ public final class SimulatedCluster {
               routerFactory,
               process.meters,
               options.shardHeapBytes().applyAsLong(random),
-              () -> isDiskSpaceLow,
+              () -> isDiskSpaceLow || lowDiskShardIds.contains(shardId),
               () -> freeDiskBytes,
               () -> isDataLossAccepted,
               outputBudget,

@@ -9,8 +9,11 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 
 /**
  * Connections that behave like TCP with heartbeats. A partition holds frames back and delivers them
@@ -57,6 +60,18 @@ final class SimulatedNetwork implements Network {
 
   long getSentBytes(String nodeName) {
     return sentBytes.getOrDefault(nodeName, 0L);
+  }
+
+  /**
+   * Returns the nodes to which {@code nodeName} has a connection at an address with {@code
+   * addressSuffix}.
+   */
+  Set<String> listPeerNames(String nodeName, String addressSuffix) {
+    return endpoints.stream()
+        .filter(endpoint -> !endpoint.isClosed && endpoint.process.name.equals(nodeName))
+        .filter(endpoint -> endpoint.peer.listeningAddress.endsWith(addressSuffix))
+        .map(endpoint -> endpoint.peer.process.name)
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   long getUnsentBytes(String nodeName) {

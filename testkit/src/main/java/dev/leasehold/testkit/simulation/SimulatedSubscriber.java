@@ -14,7 +14,7 @@ final class SimulatedSubscriber implements Subscriber {
   private final SimulatedCluster cluster;
   private final List<HistoryEvent> history;
   private final String objectId;
-  private @Nullable SimulatedWorker gateway;
+  private @Nullable SimulatedApiNode gateway;
   private long lastNumber;
 
   SimulatedSubscriber(SimulatedCluster cluster, List<HistoryEvent> history, String objectId) {
@@ -25,7 +25,7 @@ final class SimulatedSubscriber implements Subscriber {
 
   void maintainSubscription() {
     if (gateway == null || gateway.process.isKilled()) {
-      SimulatedWorker worker = cluster.pickRandom(cluster.workers.values());
+      SimulatedApiNode worker = cluster.pickApiNode();
       gateway = worker;
       worker.process.execute(
           () ->

@@ -1,6 +1,6 @@
 package dev.leasehold.testkit.simulation;
 
-import dev.leasehold.gateway.forwarding.Forwarder;
+import dev.leasehold.protocol.control.NodeRole;
 import dev.leasehold.protocol.control.ScriptLogEntry;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.EventLoop;
@@ -9,21 +9,21 @@ import dev.leasehold.worker.executor.ExecutorLimits;
 import dev.leasehold.worker.executor.ObjectExecutor;
 import dev.leasehold.worker.executor.WorkerMemory;
 import dev.leasehold.worker.executor.WorkerMetrics;
-import dev.leasehold.worker.lease.GatewayLinks;
-import dev.leasehold.worker.lease.LeaseRenewer;
+import dev.leasehold.worker.lease.CellMembership;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /** One incarnation of a worker: the production lease renewer, executor and call forwarder. */
-final class SimulatedWorker {
+final class SimulatedWorker extends SimulatedApiNode {
   private static final long HEAP_BYTES = 128 << 20;
-  final SimulatedProcess process;
+
   final SimulatedThread executorThread;
-  final LeaseRenewer renewer;
+
   final ObjectExecutor executor;
-  final Forwarder forwarder;
+  final CellMembership membership;
+  boolean isDraining;
 
   WorkerMemory.HeapProbe heapProbe = (_, _) -> false;
 
@@ -39,9 +39,9 @@ final class SimulatedWorker {
       ExecutorLimits limits,
       WorkerMetrics metrics,
       Consumer<ScriptLogEntry> scriptLog) {
-    this.process = process;
+    super(NodeRole.WORKER, process, leaseRouter, routerFactory);
     executorThread = new SimulatedThread(process);
-    renewer = new LeaseRenewer(process.name, leaseRouter, routerFactory.apply(process));
+
     executor =
         new ObjectExecutor(
             new ExecutorContext(
@@ -63,9 +63,8 @@ final class SimulatedWorker {
                     () -> HEAP_BYTES,
                     (recentBytes, addedBytes) -> heapProbe.isNearlyFull(recentBytes, addedBytes)),
                 limits));
-    forwarder = new Forwarder(process, new GatewayLinks(renewer));
-    renewer.start();
+    membership = new CellMembership(renewer, links, executor::serveShards);
+    startGateway();
     executor.start();
-    routerFactory.apply(process).start(forwarder::joinCluster);
   }
 }

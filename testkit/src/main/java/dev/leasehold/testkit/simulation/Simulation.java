@@ -55,23 +55,31 @@ public final class Simulation {
       @Nullable String failure) {}
 
   private Simulation(
-      long seed, SimulatedWorld world, List<HistoryEvent> history, boolean checksState) {
+      long seed,
+      SimulatedWorld world,
+      List<HistoryEvent> history,
+      boolean checksState,
+      boolean hasCells) {
     this.history = history;
     SplittableRandom random = new SplittableRandom(seed);
     ExecutorLimits limits = ExecutorLimits.DEFAULT.withIdleTimeout(50L << random.nextInt(10));
-    int shardCount = random.nextBoolean() ? 1 : random.nextInt(2, 6);
-    cluster =
-        new SimulatedCluster(
-            random.nextLong(),
-            world,
-            new SimulatedCluster.Options(
-                random.nextInt(5) == 0 ? 5 : 3,
-                shardCount,
-                random.nextInt(1, 6),
-                200_000L << random.nextInt(7),
-                limits,
-                generator -> drawHeapBytes(generator, shardCount),
-                checksState));
+    int shardCount = random.nextBoolean() && !hasCells ? 1 : random.nextInt(2, 6);
+    long clusterSeed = random.nextLong();
+    var options =
+        new SimulatedCluster.Options(
+            random.nextInt(5) == 0 ? 5 : 3,
+            shardCount,
+            random.nextInt(1, 6),
+            200_000L << random.nextInt(7),
+            limits,
+            generator -> drawHeapBytes(generator, shardCount),
+            checksState);
+    if (hasCells) {
+      // A worker serves about half of the shards or fewer.
+      options =
+          options.withLayout(random.nextInt(3, 8), random.nextInt(16, 25), random.nextInt(1, 4), 3);
+    }
+    cluster = new SimulatedCluster(clusterSeed, world, options);
     // With most seeds, a commit takes as long as several hops.
     long commitDelayNanos =
         random.nextInt(4) == 0 ? 0 : Scheduler.MILLISECOND << random.nextInt(1, 5);
@@ -107,11 +115,21 @@ public final class Simulation {
     return runSeed(seed, world, /* checksState= */ true);
   }
 
+  /** As {@link #runSeed}, with gateways and with so many workers that each serves a few shards. */
+  public static Result runSeedWithCells(long seed, SimulatedWorld world) {
+    return runSeed(seed, world, /* checksState= */ true, /* hasCells= */ true);
+  }
+
   /** Without {@code checksState}, the trace is the same and only the history is checked. */
   static Result runSeed(long seed, SimulatedWorld world, boolean checksState) {
+    return runSeed(seed, world, checksState, /* hasCells= */ false);
+  }
+
+  private static Result runSeed(
+      long seed, SimulatedWorld world, boolean checksState, boolean hasCells) {
     List<HistoryEvent> history = new ArrayList<>();
     try {
-      Simulation simulation = new Simulation(seed, world, history, checksState);
+      Simulation simulation = new Simulation(seed, world, history, checksState, hasCells);
       simulation.runLivenessPhase(simulation.runSafetyPhase());
       CheckReport report = CheckReport.check(new History(history));
       return new Result(

@@ -3,6 +3,7 @@ package dev.leasehold.testkit.chaos;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.protocol.control.ControlChange;
+import dev.leasehold.protocol.control.NodeRole;
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.store.StoreNode;
 import dev.leasehold.store.StoreNodeConfig;
@@ -73,6 +74,7 @@ class StorePartitionTest {
     control.start();
     new LeaseRenewer(
             WORKER,
+            NodeRole.WORKER,
             new ClusterRouter(
                 loop,
                 workerNetwork.selectService(NettyNetwork.LEASE_SERVICE_ID),

@@ -7,6 +7,7 @@ import dev.leasehold.protocol.FormatVersions;
 import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.auth.Role;
 import dev.leasehold.protocol.auth.TokenKey;
+import dev.leasehold.protocol.control.CellAssignment;
 import dev.leasehold.protocol.control.ControlChange;
 import dev.leasehold.protocol.control.ControlRequest;
 import dev.leasehold.protocol.control.ControlResponse;
@@ -35,6 +36,7 @@ import dev.leasehold.transport.control.NodeAgent;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -60,6 +62,7 @@ class ControlGroupTest {
   private final Map<String, SimulatedProcess> processes = new TreeMap<>();
   private final Map<String, List<Integer>> loadedReleases = new TreeMap<>();
   private final List<String> processesWithoutName = new ArrayList<>();
+  private final Map<String, CellAssignment> cellsByProcess = new HashMap<>();
   private ControlClient client;
   private boolean isDataLossAccepted;
 
@@ -432,6 +435,27 @@ class ControlGroupTest {
   }
 
   @Test
+  void keepsCellsAcrossRestartsAndAssignsNoGateway() {
+    IntStream.range(0, 8 * SHARD_COUNT).forEach(index -> startWorker("worker-" + index));
+    registerNode("gateway", NodeRole.GATEWAY, null);
+    scheduler.runFor(5 * Scheduler.SECOND);
+    CellAssignment cells = cellsByProcess.get("worker-0");
+    assertThat(cellsByProcess.values()).hasSize(8 * SHARD_COUNT).containsOnly(cells);
+    assertThat(cells.members())
+        .hasSize(8 * SHARD_COUNT)
+        .allMatch(member -> member.shardIds().size() == 1);
+
+    killProcess("worker-1");
+    STORES.forEach(this::killProcess);
+    STORES.forEach(this::startStore);
+    scheduler.runFor(20 * Scheduler.SECOND);
+    cellsByProcess.clear();
+    startWorker("worker-1");
+    scheduler.runFor(3 * Scheduler.SECOND);
+    assertThat(cellsByProcess).isEqualTo(Map.of("worker-1", cells));
+  }
+
+  @Test
   void laterWorkerTakesNameFromRunningOne() {
     registerNode("first", "worker", NodeRole.WORKER, null);
     scheduler.runFor(3 * Scheduler.SECOND);
@@ -575,6 +599,11 @@ class ControlGroupTest {
           @Override
           public void onNameLost(String message) {
             processesWithoutName.add(processName);
+          }
+
+          @Override
+          public void onCellsAssigned(CellAssignment cells) {
+            cellsByProcess.put(processName, cells);
           }
 
           @Override

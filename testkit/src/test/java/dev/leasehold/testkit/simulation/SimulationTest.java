@@ -41,6 +41,18 @@ class SimulationTest {
     assertThat(result.failure()).as("leasehold simulate --seed %d", seed).isNull();
   }
 
+  static LongStream listSeedsWithCells() {
+    return LongStream.rangeClosed(1, 12);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeedsWithCells")
+  void keepsEveryPromiseWithCells(long seed) {
+    assertThat(Simulation.runSeedWithCells(seed, WORLD).failure())
+        .as("leasehold simulate --cells --seed %d", seed)
+        .isNull();
+  }
+
   @Test
   void completesACraftInEverySeed() {
     keepsEveryPromise(9_060_153);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.ShardMap;
+import dev.leasehold.protocol.control.CellAssignment;
 import dev.leasehold.protocol.control.ClusterConfiguration;
 import dev.leasehold.protocol.control.ControlChange;
 import dev.leasehold.protocol.control.ControlRequest;
@@ -63,6 +64,7 @@ public final class ControlClient implements AutoCloseable {
   private volatile boolean isClosed;
   private @Nullable NodeAgent agent;
   private boolean hasLostName;
+  private long cellVersion;
   private volatile int missedHeartbeatCount;
 
   /** Takes over {@code router}, which must not have been started. */
@@ -235,11 +237,11 @@ public final class ControlClient implements AutoCloseable {
       NodeInfo info = agent.getInfo();
       sendRequest(
               new ControlRequest.Heartbeat(
-                  info, agent.sampleStatistics(), agent.listLoadedReleases()),
-              ControlResponse.LoadedReleases.class,
+                  info, agent.sampleStatistics(), agent.listLoadedReleases(), cellVersion),
+              ControlResponse.HeartbeatAccepted.class,
               HEARTBEAT_INTERVAL)
           .whenComplete(
-              (loaded, failure) -> {
+              (accepted, failure) -> {
                 if (failure != null
                     && failure.getCause() instanceof ControlException refusal
                     && refusal.getCode() == ErrorCode.REFUSED
@@ -248,14 +250,23 @@ public final class ControlClient implements AutoCloseable {
                   requireNonNull(agent).onNameLost(String.valueOf(refusal.getMessage()));
                 }
                 if (failure == null && info.role() == NodeRole.WORKER) {
-                  retainedReleases = loaded.numbers();
-                  loaded.numbers().forEach(this::fetchRelease);
+                  acceptHeartbeatAnswer(accepted);
                 }
                 missedHeartbeatCount = failure == null ? 0 : missedHeartbeatCount + 1;
                 if (!reachesLeader()) {
                   readThroughShard();
                 }
               });
+    }
+  }
+
+  private void acceptHeartbeatAnswer(ControlResponse.HeartbeatAccepted answer) {
+    retainedReleases = answer.loadedReleases();
+    retainedReleases.forEach(this::fetchRelease);
+    CellAssignment cells = answer.cells();
+    if (cells != null) {
+      cellVersion = cells.version();
+      requireNonNull(agent).onCellsAssigned(cells);
     }
   }
 
@@ -328,6 +339,8 @@ public final class ControlClient implements AutoCloseable {
   private final class LeaderListener implements Link.Listener {
     @Override
     public void onLinkOpened(int groupId, Link link) {
+      // After a data loss, a new leader may reuse a version.
+      cellVersion = 0;
       shardMap = requireNonNull(router.getCluster()).shardMap();
       sendHeartbeat();
     }

@@ -1,5 +1,6 @@
 package dev.leasehold.transport.control;
 
+import dev.leasehold.protocol.control.CellAssignment;
 import dev.leasehold.protocol.control.NodeCommand;
 import dev.leasehold.protocol.control.NodeInfo;
 import dev.leasehold.protocol.control.NodeResult;
@@ -17,6 +18,9 @@ public interface NodeAgent {
   default List<Integer> listLoadedReleases() {
     return List.of();
   }
+
+  /** Gives a worker each new version of the assignment. */
+  default void onCellsAssigned(CellAssignment cells) {}
 
   /** Returns the load since the previous call. */
   NodeStatistics sampleStatistics();

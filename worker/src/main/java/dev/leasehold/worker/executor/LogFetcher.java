@@ -131,7 +131,7 @@ final class LogFetcher {
   }
 
   private @Nullable String selectStore() {
-    List<String> addresses = new ArrayList<>(router.listConnectedAddresses());
+    List<String> addresses = new ArrayList<>(router.listReplicaAddresses(shardId));
     for (Request request : requests.values()) {
       if (request.isAbandoned) {
         addresses.remove(request.storeAddress);

@@ -4,13 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.control.CostReport;
 import dev.leasehold.protocol.control.FunctionActivity;
-import dev.leasehold.protocol.shard.Message;
 import dev.leasehold.protocol.shard.Quarantine;
-import dev.leasehold.protocol.shard.ReplicaMessage;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.EventLoop;
-import dev.leasehold.transport.Link;
 import dev.leasehold.worker.lease.RegistrationLease;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,11 +16,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /**
- * One thread's share of the world: a registration with every shard, and the objects granted to
- * them.
+ * One thread's share of the world: a registration with each served shard, and the objects granted
+ * to them.
  *
  * <p>The path of an input is {@link ShardRegistration}, {@link ActivationTable}, {@link Mailbox},
  * {@link Scheduler}, {@link ActivationDriver}, {@link TurnRunner}, {@link HandlerRunner}, {@link
@@ -34,17 +30,8 @@ import java.util.stream.IntStream;
 public final class ObjectExecutor implements AutoCloseable {
   private static final long STATUS_INTERVAL_NANOS = 100_000_000L;
   private static final long CLEANUP_INTERVAL_NANOS = 30_000_000_000L;
-  private static final long DRAIN_INTERVAL_NANOS = 20_000_000L;
 
   private static final Duration FATAL_REPORT_TIMEOUT = Duration.ofSeconds(2);
-
-  /**
-   * A drain spreads its moves over at most 8 s, so that the shards see which executors become busy
-   * before most objects are placed. In a rolling restart, one of the receivers is a cold JVM.
-   */
-  private static final int DRAIN_ROUND_COUNT = 400;
-
-  private static final int DRAIN_EMPTY_ROUND_COUNT = 8;
 
   /** A shorter lapse of a lease delays turns, but does not count as an outage. */
   private static final long TOLERATED_LAPSE_NANOS = 600_000_000L;
@@ -65,12 +52,12 @@ public final class ObjectExecutor implements AutoCloseable {
   private final CrashLoopDetector crashLoops;
   private final ActivationDriver driver;
   private final OverdueTicks overdueTicks;
-  private final CompletableFuture<Boolean> drained = new CompletableFuture<>();
-  private volatile List<ShardRegistration> registrations = List.of();
+  private final ShardRegistrations registrations;
+
   private volatile ExecutorStatus status = ExecutorStatus.EMPTY;
   private volatile boolean hasLoadedRelease;
   private volatile boolean isClosed;
-  private boolean isDraining;
+
   private double load;
   private double hotLoad;
 
@@ -98,51 +85,50 @@ public final class ObjectExecutor implements AutoCloseable {
     driver =
         new ActivationDriver(
             context, clock, turn, scheduler, releases, admission, memory, crashLoops, logLimit);
+    registrations = new ShardRegistrations(context.router(), clock, this::createRegistration);
   }
 
   public void start() {
     loop.execute(
         () -> {
-          scheduler.start(driver, () -> registrations.forEach(ShardRegistration::flush));
+          scheduler.start(
+              driver, () -> registrations.listCurrent().forEach(ShardRegistration::flush));
           publishStatus(loop.getNanoTime(), 0);
           evictUnusedEntries();
         });
-    context
-        .router()
-        .start(
-            welcome -> {
-              registrations =
-                  IntStream.range(0, welcome.shardMap().getShardIdLimit())
-                      .mapToObj(this::createRegistration)
-                      .toList();
-              return new ShardListener();
-            });
+    context.router().start(_ -> registrations);
+  }
+
+  /** Registers with {@code shardIds}, and leaves all other shards after a drain. */
+  public void serveShards(Set<Integer> shardIds) {
+    loop.execute(() -> registrations.serveShards(shardIds));
+  }
+
+  /** Returns the shards with which the executor is registered or registering. */
+  public List<Integer> listShardIds() {
+    return registrations.listCurrent().stream().map(ShardRegistration::getShardId).toList();
   }
 
   public boolean hasValidLease(int shardId) {
-    List<ShardRegistration> current = registrations;
-    RegistrationLease lease = shardId < current.size() ? current.get(shardId).getLease() : null;
-    return lease != null && lease.isValid(loop.getNanoTime());
+    return registrations.hasLease(shardId, lease -> lease.isValid(loop.getNanoTime()));
   }
 
   /**
-   * Returns whether the executor has a lease with every shard and has compiled a release, if there
-   * is one.
+   * Returns whether the executor has a lease with every served shard and has compiled a release, if
+   * there is one.
    */
   public boolean isReady() {
     return hasLoadedRelease && hasAllLeases();
   }
 
   private boolean areAllShardsReachable() {
-    return hasAllLeases() && registrations.stream().noneMatch(ShardRegistration::hasChannelOutage);
+    return hasAllLeases()
+        && registrations.listCurrent().stream().noneMatch(ShardRegistration::hasChannelOutage);
   }
 
   private boolean hasAllLeases() {
-    return registrations.stream()
-        .map(ShardRegistration::getLease)
-        .allMatch(
-            lease ->
-                lease != null && lease.wasValidWithin(TOLERATED_LAPSE_NANOS, loop.getNanoTime()));
+    return registrations.hasAllLeases(
+        lease -> lease.wasValidWithin(TOLERATED_LAPSE_NANOS, loop.getNanoTime()));
   }
 
   public ExecutorStatus getStatus() {
@@ -180,14 +166,8 @@ public final class ObjectExecutor implements AutoCloseable {
 
   /** Stops taking objects and moves all away, paced. Completes when that is committed. */
   public CompletableFuture<?> drain() {
-    loop.execute(
-        () -> {
-          if (!isDraining) {
-            isDraining = true;
-            continueDrain(DRAIN_ROUND_COUNT, 0);
-          }
-        });
-    return drained.copy();
+    return CompletableFuture.supplyAsync(registrations::drainAll, loop)
+        .thenCompose(drained -> drained);
   }
 
   /**
@@ -196,7 +176,7 @@ public final class ObjectExecutor implements AutoCloseable {
    */
   public CompletableFuture<CostReport> readCosts(int limit) {
     return CompletableFuture.supplyAsync(
-        () -> CostReports.createReport(clock, releases, registrations, limit), loop);
+        () -> CostReports.createReport(clock, releases, registrations.listCurrent(), limit), loop);
   }
 
   public CompletableFuture<List<FunctionActivity>> readActivity(int releaseNumber) {
@@ -208,14 +188,15 @@ public final class ObjectExecutor implements AutoCloseable {
   @Override
   public void close() {
     isClosed = true;
-    for (ShardRegistration registration : registrations) {
+    registrations.close();
+    for (ShardRegistration registration : registrations.listCurrent()) {
       RegistrationLease lease = registration.getLease();
       if (lease != null) {
         context.leaseRenewer().removeLease(lease);
       }
     }
     loop.execute(scheduler::stop);
-    loop.execute(() -> registrations.forEach(ShardRegistration::discardLogs));
+    loop.execute(() -> registrations.listCurrent().forEach(ShardRegistration::discardLogs));
     loop.execute(memory::close);
     context.router().close();
   }
@@ -234,23 +215,6 @@ public final class ObjectExecutor implements AutoCloseable {
         queueLimits);
   }
 
-  /** Keeps running after the drain is complete, because a grant may have been in flight. */
-  private void continueDrain(int remainingRoundCount, int emptyRoundCount) {
-    boolean isEmpty = true;
-    for (ShardRegistration registration : registrations) {
-      registration.beginDrain();
-      registration.requestMoves(
-          Math.ceilDiv(registration.getActivations().size(), remainingRoundCount));
-      isEmpty &= registration.isDrained();
-    }
-    int nextCount = isEmpty ? Math.min(emptyRoundCount + 1, DRAIN_EMPTY_ROUND_COUNT) : 0;
-    if (nextCount == DRAIN_EMPTY_ROUND_COUNT) {
-      drained.complete(true);
-    }
-    scheduleUnlessClosed(
-        DRAIN_INTERVAL_NANOS, () -> continueDrain(Math.max(1, remainingRoundCount - 1), nextCount));
-  }
-
   private void publishStatus(long previousNanos, long previousBusyNanos) {
     long nowNanos = loop.getNanoTime();
     long busyNanos = scheduler.getBusyNanos();
@@ -263,7 +227,7 @@ public final class ObjectExecutor implements AutoCloseable {
     int loadPermille = (int) (load * 1000);
     int activeCount = 0;
     int tickingCount = 0;
-    for (ShardRegistration registration : registrations) {
+    for (ShardRegistration registration : registrations.listCurrent()) {
       activeCount += registration.getActivations().size();
       tickingCount += registration.getActivations().getTickingCount();
       RegistrationLease lease = registration.getLease();
@@ -277,7 +241,7 @@ public final class ObjectExecutor implements AutoCloseable {
       }
     }
     releaseIdleObjects();
-    overdueTicks.scanIfDue(registrations);
+    overdueTicks.scanIfDue(registrations.listCurrent());
     status =
         new ExecutorStatus(
             activeCount, tickingCount, admission.getQueuedInputCount(), loadPermille);
@@ -317,45 +281,14 @@ public final class ObjectExecutor implements AutoCloseable {
   }
 
   private void forEachActivation(Consumer<Activation> action) {
-    registrations.forEach(registration -> registration.getActivations().forEach(action));
+    registrations
+        .listCurrent()
+        .forEach(registration -> registration.getActivations().forEach(action));
   }
 
   private void scheduleUnlessClosed(long delayNanos, Runnable task) {
     if (!isClosed) {
       loop.schedule(delayNanos, task);
-    }
-  }
-
-  private final class ShardListener implements Link.Listener {
-    @Override
-    public void onLinkOpened(int shardId, Link link) {
-      registrations.get(shardId).onLinkOpened(link);
-    }
-
-    @Override
-    public void onMessage(int shardId, Message message) {
-      if (!isClosed) {
-        clock.refresh();
-        registrations.get(shardId).onMessage(message);
-      }
-    }
-
-    @Override
-    public void onLinkClosed(int shardId) {
-      registrations.get(shardId).onLinkClosed();
-    }
-
-    @Override
-    public void onReplicaMessage(int shardId, ReplicaMessage message) {
-      if (!isClosed) {
-        clock.refresh();
-        registrations.get(shardId).getLogFetcher().onMessage(message);
-      }
-    }
-
-    @Override
-    public void onStoresChanged() {
-      registrations.forEach(registration -> registration.getLogFetcher().onStoresChanged());
     }
   }
 }

@@ -3,6 +3,8 @@ package dev.leasehold.worker.lease;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.ShardMap;
+import dev.leasehold.protocol.control.NodeRole;
+import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.protocol.shard.LinkMessage;
 import dev.leasehold.protocol.shard.Message;
 import dev.leasehold.protocol.shard.WorkerMessage;
@@ -22,10 +24,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Renews the leases of a process's executors and gateway, with one message per shard, and shows
- * every store node that the worker reaches it. It has a loop and connections of its own, so neither
- * a long turn nor a large batch delays a renewal. Its loop and the executors' loops must share one
- * monotonic clock.
+ * Renews the leases of a process's executors and gateway, with one message per shard, and shows the
+ * replicas of those shards and of the control group that the process reaches them. It has a loop
+ * and connections of its own, so neither a long turn nor a large batch delays a renewal. Its loop
+ * and the executors' loops must share one monotonic clock.
  *
  * <p>Renewals are a thin stream, in which TCP repeats a lost packet only after a timeout that
  * doubles. While one is unanswered, the following ones are also sent on the data connection. A
@@ -41,7 +43,8 @@ public final class LeaseRenewer implements AutoCloseable, HeapUsage.PauseListene
    */
   private static final int MAX_UNANSWERED_RENEWALS = 2;
 
-  private final String workerName;
+  private final String nodeName;
+  private final NodeRole role;
   private final ClusterRouter router;
   private final ClusterRouter fallbackRouter;
   private final EventLoop loop;
@@ -59,6 +62,7 @@ public final class LeaseRenewer implements AutoCloseable, HeapUsage.PauseListene
   private long roundTripNanos;
 
   private long pingNanos;
+  private List<Integer> pingedShardIds = List.of();
   private @Nullable Pause pause;
   private volatile boolean isClosed;
 
@@ -85,17 +89,21 @@ public final class LeaseRenewer implements AutoCloseable, HeapUsage.PauseListene
    *
    * @param fallbackRouter uses the worker's data connections
    */
-  public LeaseRenewer(String workerName, ClusterRouter router, ClusterRouter fallbackRouter) {
+  public LeaseRenewer(
+      String nodeName, NodeRole role, ClusterRouter router, ClusterRouter fallbackRouter) {
     this.fallbackRouter = fallbackRouter;
-    this.workerName = workerName;
+    this.nodeName = nodeName;
+    this.role = role;
     this.router = router;
     this.loop = router.getLoop();
     pingNanos = loop.getNanoTime();
   }
 
   public void start() {
+    selectShards();
     router.start(
         welcome -> {
+          pingedShardIds = welcome.shardMap().getShardIds();
           connectionListeners.forEach(listener -> listener.accept(welcome.shardMap()));
           return new LeaderListener();
         });
@@ -110,6 +118,27 @@ public final class LeaseRenewer implements AutoCloseable, HeapUsage.PauseListene
   /** Returns the Unix time, corrected by the store's clocks. Callable from any thread. */
   public long getTimeMillis() {
     return clock.correctTime(loop.getTimeMillis(), loop.getNanoTime());
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  ClusterRouter getRouter() {
+    return router;
+  }
+
+  String getNodeName() {
+    return nodeName;
+  }
+
+  NodeRole getRole() {
+    return role;
+  }
+
+  /** Sets the shards whose leaders should stay within this process's reach; by default, all. */
+  void setPingedShards(Set<Integer> shardIds) {
+    pingedShardIds = List.copyOf(shardIds);
   }
 
   EventLoop getLoop() {
@@ -128,6 +157,10 @@ public final class LeaseRenewer implements AutoCloseable, HeapUsage.PauseListene
   public void addLease(RegistrationLease lease) {
     loop.execute(
         () -> {
+          if (!leasesByShard.containsKey(lease.getShardId())) {
+            leasesByShard.put(lease.getShardId(), new ArrayList<>());
+            selectShards();
+          }
           getLeases(lease.getShardId()).add(lease);
           sendRenewal(lease.getShardId(), List.of(lease));
         });
@@ -137,7 +170,11 @@ public final class LeaseRenewer implements AutoCloseable, HeapUsage.PauseListene
   public void removeLease(RegistrationLease lease) {
     loop.execute(
         () -> {
-          getLeases(lease.getShardId()).remove(lease);
+          List<RegistrationLease> leases = leasesByShard.get(lease.getShardId());
+          if (leases != null && leases.remove(lease) && leases.isEmpty()) {
+            leasesByShard.remove(lease.getShardId());
+            selectShards();
+          }
           lease.expireAt(loop.getNanoTime());
         });
   }
@@ -173,7 +210,14 @@ public final class LeaseRenewer implements AutoCloseable, HeapUsage.PauseListene
   }
 
   private List<RegistrationLease> getLeases(int shardId) {
-    return leasesByShard.computeIfAbsent(shardId, _ -> new ArrayList<>());
+    return leasesByShard.getOrDefault(shardId, List.of());
+  }
+
+  private void selectShards() {
+    Set<Integer> groupIds = new HashSet<>(leasesByShard.keySet());
+    fallbackRouter.selectGroups(groupIds);
+    groupIds.add(Frame.CONTROL_GROUP_ID);
+    router.selectGroups(groupIds);
   }
 
   private void renewLeases() {
@@ -185,7 +229,7 @@ public final class LeaseRenewer implements AutoCloseable, HeapUsage.PauseListene
     // A ping shares the packet of a renewal, and so costs a leader none.
     if (loop.getNanoTime() + intervalNanos - pingNanos > LinkMessage.Ping.MAX_INTERVAL_NANOS) {
       pingNanos = loop.getNanoTime();
-      router.pingStores(workerName);
+      router.pingStores(nodeName, role, pingedShardIds);
     }
     loop.schedule(intervalNanos, this::renewLeases);
   }

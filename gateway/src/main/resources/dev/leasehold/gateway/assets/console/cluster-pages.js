@@ -135,6 +135,8 @@ function renderStatus(page, { nodes, shards, activeRelease, ticksPaused, disable
     Objects: (node) => (node.role === "worker" && hasAllShards ? node.activeObjectCount : undefined),
     "CPU cores": (node) => node.cpuCores,
     "Heap MiB": (node) => node.heapBytes && Math.round(node.heapBytes / 2 ** 20),
+    Zone: (node) => node.zone ?? undefined,
+    Shards: (node) => node.shards.join(", ") || undefined,
   });
   renderTable(page.findElement("#shards"), shards, {
     Shard: (shard) => shard.id,
@@ -142,7 +144,16 @@ function renderStatus(page, { nodes, shards, activeRelease, ticksPaused, disable
     Replicas: (shard) => shard.replicas.join(", "),
     Objects: (shard) => shard.objectCount,
     Queued: (shard) => shard.queuedInputCount,
+    Workers: describeCell,
   });
+}
+
+/** @param {{ cell: string[], workers?: string[], workerCountsByZone?: Record<string, number> }} shard */
+function describeCell({ cell, workers, workerCountsByZone = {} }) {
+  if (!workers) return undefined;
+  const zones = Object.entries(workerCountsByZone).map(([zone, count]) => `${zone}: ${count}`);
+  const text = `${workers.length} of ${cell.length}${zones.length > 0 ? ` (${zones.join(", ")})` : ""}`;
+  return workers.length < cell.length ? createWarning(text) : text;
 }
 
 /** @param {{ up: boolean, ready?: boolean, draining?: boolean }} node */

@@ -49,6 +49,10 @@ final class ChannelSender implements Link.Listener {
         .allMatch(shardId -> shardId == term.shardId || channels[shardId].link != null);
   }
 
+  @Nullable Link findLink(int targetShardId) {
+    return channels[targetShardId].link;
+  }
+
   void sendNewChunks(int targetShardId) {
     term.requestFlush(channels[targetShardId]);
   }

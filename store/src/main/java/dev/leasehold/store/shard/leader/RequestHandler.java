@@ -38,6 +38,7 @@ final class RequestHandler {
   private final CutService cuts;
   private final ImageReader images;
   private final Backpressure backpressure;
+  private final ShardReports reports;
   private final ClusterRouter router;
 
   RequestHandler(
@@ -52,7 +53,9 @@ final class RequestHandler {
       CutService cuts,
       ImageReader images,
       Backpressure backpressure,
+      ShardReports reports,
       ClusterRouter router) {
+    this.reports = reports;
     this.router = router;
     this.backpressure = backpressure;
     this.calls = calls;
@@ -70,6 +73,7 @@ final class RequestHandler {
   void handleRequest(ShardRequest request, Consumer<ShardResponse> callback) {
     switch (request) {
       case ShardRequest.GetStatus _ -> readState(this::getStatus, callback);
+      case ShardRequest.ListWorkers _ -> callback.accept(reports.listWorkers());
       case ShardRequest.ListObjects list ->
           proposer.confirmLeadership(
               () -> new ObjectLister(term, state.objects, list, callback).start());
@@ -256,7 +260,10 @@ final class RequestHandler {
       response =
           new ShardResponse.Failure(
               ErrorCode.UNAVAILABLE,
-              "Worker " + move.workerName() + " is unknown, down or draining");
+              "Worker "
+                  + move.workerName()
+                  + " is unknown, down, draining or outside the cell of shard "
+                  + term.shardId);
     } else if (remainingPolls == 0) {
       response =
           new ShardResponse.Failure(

@@ -1,0 +1,36 @@
+package dev.leasehold.testkit.simulation;
+
+import dev.leasehold.gateway.forwarding.Forwarder;
+import dev.leasehold.protocol.control.NodeRole;
+import dev.leasehold.transport.ClusterRouter;
+import dev.leasehold.transport.EventLoop;
+import dev.leasehold.worker.lease.GatewayLinks;
+import dev.leasehold.worker.lease.LeaseRenewer;
+import java.util.function.Function;
+
+/** One incarnation of a gateway, or the gateway of a worker: its lease renewer and forwarder. */
+class SimulatedApiNode {
+  final SimulatedProcess process;
+  final LeaseRenewer renewer;
+  final GatewayLinks links;
+  final Forwarder forwarder;
+  private final ClusterRouter forwarderRouter;
+
+  SimulatedApiNode(
+      NodeRole role,
+      SimulatedProcess process,
+      ClusterRouter leaseRouter,
+      Function<EventLoop, ClusterRouter> routerFactory) {
+    this.process = process;
+    renewer = new LeaseRenewer(process.name, role, leaseRouter, routerFactory.apply(process));
+    links = new GatewayLinks(renewer);
+    forwarder = new Forwarder(process, links);
+    forwarderRouter = routerFactory.apply(process);
+    links.addRouter(forwarderRouter);
+  }
+
+  final void startGateway() {
+    renewer.start();
+    forwarderRouter.start(forwarder::joinCluster);
+  }
+}
