@@ -71,6 +71,11 @@ public final class Forwarder implements Link.Listener {
     return shardCalls.stream().anyMatch(ShardCalls::isReachable);
   }
 
+  /** Returns whether the shard of {@code objectId} is unreachable, although another one is not. */
+  boolean isOnFailedShard(String objectId) {
+    return reachesAnyShard() && !shardCalls.get(getShardId(objectId)).isReachable();
+  }
+
   /** Returns whether the type of {@code objectId} has {@code onConnect} or {@code onDisconnect}. */
   public boolean hasSessionHook(String objectId) {
     return world.hasSessionHook(objectId);

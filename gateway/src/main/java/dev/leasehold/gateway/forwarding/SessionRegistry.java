@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Attaches the player connections of one loop to their sessions, through an object of type {@link
  * RuntimeTypes#GATEWAY}. One renewal a second keeps all of them attached. If that object has
- * expired, because this gateway was paused or cut off, a new one attaches them again.
+ * expired, because this gateway was paused or cut off, or if its shard is down, a new one attaches
+ * them again.
  */
 public final class SessionRegistry {
   private static final long RENEWAL_INTERVAL_NANOS = 1_000_000_000L;
@@ -47,6 +48,7 @@ public final class SessionRegistry {
   /** An object that refuses sessions is asked again after 1 s, doubling this many times. */
   private static final int MAX_REFUSAL_DOUBLINGS = 5;
 
+  private static final int MAX_OBJECT_ID_ATTEMPTS = 256;
   private static final String CALLER = "leasehold:gateway";
 
   private final EventLoop loop;
@@ -118,7 +120,11 @@ public final class SessionRegistry {
 
   private String getOrCreateObjectId() {
     if (objectId == null) {
-      objectId = RuntimeTypes.GATEWAY.name() + "/" + createId();
+      // A reachable shard may have a small part of the hashes.
+      int remainingCount = MAX_OBJECT_ID_ATTEMPTS;
+      do {
+        objectId = RuntimeTypes.GATEWAY.name() + "/" + createId();
+      } while (forwarder.isOnFailedShard(objectId) && --remainingCount > 0);
       renewalNanos = loop.getNanoTime();
       scheduleRenewal(objectId);
     }
@@ -183,6 +189,10 @@ public final class SessionRegistry {
           }
           switch (reply) {
             case ObjectReply.Success success -> onResult.accept(success.result());
+            case ObjectReply.Failure failure
+                when ApiException.GATEWAY_UNAVAILABLE.equals(failure.reason())
+                    && forwarder.isOnFailedShard(call.objectId()) ->
+                abandonObject(call.objectId());
             case ObjectReply.Failure failure when Call.isRetryable(failure) -> {
               loop.schedule(
                   drawRetryDelayNanos(), () -> sendUntilAnswered(call, onRetry, onResult));

@@ -119,6 +119,8 @@ class BacklogTest {
   @Test
   void outboxToAnUnreachableShardLevelsOffAndDrainsInOrder() {
     startCluster(2);
+    // Half of the budget for stored messages is 512 KiB.
+    cluster.freeDiskBytes = 4 << 20;
     int sinkShardId = ShardMap.createUniform(2, false).getShardId(SINK);
     List<String> roots =
         ROOTS.stream()
@@ -142,6 +144,60 @@ class BacklogTest {
     isDown.set(false);
     cluster.waitUntilIdle();
     assertThat(sumCounts(List.of(SINK))).isEqualTo(sentCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void outageOfAShardAndItsEndStopNoSenderWithinTheDiskBudget(boolean isSilent) {
+    startCluster(2);
+    ShardMap shards = ShardMap.createUniform(2, false);
+    SimulatedGroup sinkShard = cluster.shards.get(shards.getShardId(SINK));
+    List<String> roots =
+        ROOTS.stream().filter(id -> shards.getShardId(id) != shards.getShardId(SINK)).toList();
+    startRoots(roots, "timer", "['box/sink']");
+    runLoad("timer", 2);
+    if (isSilent) {
+      sinkShard.addCommitDelay(8 * Scheduler.SECOND);
+    } else {
+      sinkShard.restrictLeaders(_ -> false);
+      sinkShard.deposeLeader(1);
+    }
+    for (int second = 0; second < 14; second++) {
+      if (second == 8) {
+        sinkShard.addCommitDelay(isSilent ? -8 * Scheduler.SECOND : 0);
+        sinkShard.restrictLeaders(_ -> true);
+      }
+      long sentCount = sumCounts(roots);
+      runLoad("timer", 1);
+      assertThat(sumCounts(roots) - sentCount)
+          .as("messages in second %d", second)
+          .isGreaterThan(45L * roots.size());
+    }
+
+    startRoots(roots, "none", "[]");
+    cluster.waitUntilIdle();
+    assertThat(sumCounts(List.of(SINK))).isEqualTo(sumCounts(roots));
+  }
+
+  @Test
+  void outboxToASlowShardLevelsOff() {
+    startCluster(2);
+    ShardMap shards = ShardMap.createUniform(2, false);
+    List<String> roots =
+        ROOTS.stream().filter(id -> shards.getShardId(id) != shards.getShardId(SINK)).toList();
+    // With 1 MiB unacknowledged, the channel carries about 2,500 messages a second.
+    cluster.shards.get(shards.getShardId(SINK)).addCommitDelay(300 * Scheduler.MILLISECOND);
+    startRoots(roots, "none", "['box/sink']");
+    for (int round = 0; round < 100; round++) {
+      roots.forEach(
+          root -> cluster.submitCall(root, "produceMany", String.valueOf(600 / roots.size())));
+      cluster.runFor(Duration.ofMillis(100));
+    }
+
+    var status =
+        (ShardResponse.Status)
+            cluster.sendRequest(1 - shards.getShardId(SINK), new ShardRequest.GetStatus());
+    assertThat(status.outboxMessageCount()).as("of 60,000 messages").isLessThan(12_000);
   }
 
   @Test

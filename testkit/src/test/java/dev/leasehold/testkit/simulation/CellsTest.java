@@ -3,6 +3,7 @@ package dev.leasehold.testkit.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.gateway.forwarding.SessionRegistry;
 import dev.leasehold.gateway.forwarding.Subscription;
 import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.auth.Role;
@@ -17,9 +18,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Three shards on store nodes of their own, 24 workers that serve one shard each, and a gateway.
@@ -30,6 +34,7 @@ class CellsTest {
       import { defineObject } from "leasehold";
       export default defineObject({
         init: () => ({ count: 0 }),
+        onConnect() {},
         tickIntervalMs: 500,
         tick() {},
         methods: {
@@ -216,6 +221,32 @@ class CellsTest {
         && ++publishedCount < 20);
 
     assertThat(publishedCount).isBetween(6, 12);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void outageOfAnyShardDelaysTheSessionsOfOthersByUnderFiveSeconds(int failedShardId) {
+    SimulatedApiNode gateway = cluster.gateways.get("gateway-0");
+    var sessions =
+        new SessionRegistry(
+            gateway.process,
+            gateway.process::getTimeMillis,
+            gateway.forwarder,
+            new SplittableRandom(1));
+    String subject = findId("box/", (failedShardId + 1) % 3);
+    callMethod(subject, "add", "{}");
+    SessionRegistry.Attachment earlier = sessions.attachConnection(subject, "earlier", _ -> {});
+    cluster.runUntil("the session is open", earlier::admitRequest);
+
+    cluster.storeNames.subList(3 * failedShardId, 3 * failedShardId + 3).forEach(cluster::killNode);
+    SessionRegistry.Attachment later = sessions.attachConnection(subject, "later", _ -> {});
+    cluster.runFor(Duration.ofSeconds(5));
+    for (int second = 0; second < 30; second++) {
+      assertThat(List.of(earlier.admitRequest(), later.admitRequest()))
+          .as("after %d s", second + 5)
+          .containsOnly(true);
+      cluster.runFor(Duration.ofSeconds(1));
+    }
   }
 
   @Test
