@@ -21,6 +21,7 @@ import dev.leasehold.store.shard.leader.ShardContext;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.Connection;
 import dev.leasehold.transport.InputBudget;
+import dev.leasehold.transport.OffloadedNetwork;
 import dev.leasehold.transport.clocked.ClockedAcceptor;
 import dev.leasehold.transport.clocked.ClockedNetwork;
 import dev.leasehold.transport.clocked.FrameClock;
@@ -170,7 +171,11 @@ public final class StoreNode implements AutoCloseable {
               shardMap,
               loop,
               resources.getReadExecutor(),
-              () -> new ClusterRouter(loop, network, List.of(config.getAddress())),
+              () ->
+                  new ClusterRouter(
+                      loop,
+                      new OffloadedNetwork(network, resources.getChannelLoop(groupId)),
+                      List.of(config.getAddress())),
               meterRegistry,
               factory.getHeapBytes() / shardMap.getShardCount(),
               () -> coordinator.getGroupDisk(groupId).isLow(),
@@ -200,7 +205,10 @@ public final class StoreNode implements AutoCloseable {
     coordinator.addGroups(hosts, meterRegistry);
     hosts.stream()
         .filter(host -> host.getGroupId() != Frame.CONTROL_GROUP_ID)
-        .forEach(host -> frameClock.addSequencer(host::executeAfterMessages, host::isLeading));
+        .forEach(
+            host ->
+                frameClock.addSequencer(
+                    host.getGroupId(), host::executeAfterMessages, host::isLeading));
     registerFrameMeters(meterRegistry);
 
     // Closing the loop closes the listener.

@@ -38,9 +38,10 @@ public interface Connection {
   }
 
   /**
-   * Returns whether the peer's latest frame reported a standing queue on the way to its sequencer.
+   * Returns whether the peer's latest frame reported a standing queue on the way to the shard's
+   * sequencer.
    */
-  default boolean isPeerCongested() {
+  default boolean isPeerCongested(int shardId) {
     return false;
   }
 

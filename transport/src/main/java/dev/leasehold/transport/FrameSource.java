@@ -15,6 +15,13 @@ public interface FrameSource {
     }
   }
 
+  /**
+   * Returns the shard that gets the output, or -1. The source waits while that shard is stalled.
+   */
+  default int getShardId() {
+    return -1;
+  }
+
   /** Returns whether more output will follow shortly, so that the frame should wait for it. */
   default boolean isBusy() {
     return false;

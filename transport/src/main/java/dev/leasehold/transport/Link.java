@@ -58,7 +58,7 @@ public interface Link {
 
       @Override
       public boolean isPeerCongested() {
-        return connection.isPeerCongested();
+        return connection.isPeerCongested(groupId);
       }
     };
   }

@@ -15,4 +15,11 @@ public record Frame(int groupId, long linkId, Message message) {
   public static final int MAX_SHARD_COUNT = 64;
   public static final int CONTROL_GROUP_ID = MAX_SHARD_COUNT;
   public static final Codec<Frame> CODEC = Codec.of(Frame.class);
+
+  /**
+   * Returns the {@code groupId} of an encoded frame, which takes one byte; negative if malformed.
+   */
+  public static int peekGroupId(byte[] frame) {
+    return frame.length == 0 ? -1 : frame[0];
+  }
 }

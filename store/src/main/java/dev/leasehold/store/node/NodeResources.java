@@ -35,6 +35,7 @@ public final class NodeResources implements AutoCloseable {
   private final NettyEventLoop leaseLoop;
   private final NettyEventLoop controlLoop;
   private final List<NettyEventLoop> clientLoops;
+  private final List<NettyEventLoop> channelLoops;
   private final List<NettyEventLoop> groupLoops = new ArrayList<>();
   private final ThreadPoolExecutor blockingExecutor;
   private final ThreadPoolExecutor readExecutor;
@@ -73,6 +74,12 @@ public final class NodeResources implements AutoCloseable {
                     new NettyEventLoop(
                         "store-clients-" + index, CLIENT_WAKE_UP_INTERVAL, clientErrorHandler))
             .toList();
+    channelLoops =
+        IntStream.range(0, Math.clamp(processorCount / 4, 1, shardCount))
+            .mapToObj(index -> new NettyEventLoop("store-channels-" + index, clientErrorHandler))
+            .toList();
+    // A thread starts with its first task, and would inherit the priority of a sequencer.
+    channelLoops.forEach(loop -> loop.execute(() -> {}));
     blockingExecutor =
         new ThreadPoolExecutor(
             0,
@@ -144,6 +151,11 @@ public final class NodeResources implements AutoCloseable {
     return clientLoops;
   }
 
+  /** Returns the loop for the sockets from a group's leader to the other groups. */
+  public NettyEventLoop getChannelLoop(int groupId) {
+    return channelLoops.get(groupId % channelLoops.size());
+  }
+
   public NettyEventLoop getGroupLoop(int groupId) {
     return groupId == Frame.CONTROL_GROUP_ID
         ? controlLoop
@@ -158,6 +170,7 @@ public final class NodeResources implements AutoCloseable {
   @Override
   public void close() {
     clientLoops.forEach(NettyEventLoop::close);
+    channelLoops.forEach(NettyEventLoop::close);
     peerLoop.close();
     leaseLoop.close();
     controlLoop.close();

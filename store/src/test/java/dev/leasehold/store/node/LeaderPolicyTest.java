@@ -3,9 +3,9 @@ package dev.leasehold.store.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.protocol.ShardMap;
-import dev.leasehold.store.peer.GroupConfiguration;
 import dev.leasehold.protocol.control.NodeRole;
 import dev.leasehold.protocol.shard.LinkMessage;
+import dev.leasehold.store.peer.GroupConfiguration;
 import dev.leasehold.store.peer.PeerMessage.NodeStatus;
 import dev.leasehold.store.peer.Reachability;
 import dev.leasehold.store.peer.ReplicaStatus;

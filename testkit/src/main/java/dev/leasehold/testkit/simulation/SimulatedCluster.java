@@ -598,7 +598,7 @@ public final class SimulatedCluster {
           new GroupHost(shardId, context.loop(), view -> createShard(process.name, context, view));
       shards.get(shardId).startReplica(process.name, host);
       server.addGroup(host);
-      clock.addSequencer(host::executeAfterMessages, host::isLeading);
+      clock.addSequencer(shardId, host::executeAfterMessages, host::isLeading);
     }
     network.listen(
         process.name + CLOCKED_SUFFIX,

@@ -15,7 +15,9 @@ import org.junit.jupiter.api.Test;
 
 /** The rules of a clocked connection, in virtual time. No test depends on a tuned constant. */
 class ClockedConnectionTest {
-  private static final byte[] MESSAGE = {1};
+  private static final int SHARD_ID = 1;
+  private static final int OTHER_SHARD_ID = 2;
+  private static final byte[] MESSAGE = {SHARD_ID};
 
   private final Scheduler scheduler = new Scheduler();
   private final SimulatedNetwork network =
@@ -38,6 +40,7 @@ class ClockedConnectionTest {
     int unsentCount;
     int closeCount;
     boolean isBusy;
+    int shardId = SHARD_ID;
 
     @Override
     public void onOpened(Connection opened) {
@@ -57,8 +60,13 @@ class ClockedConnectionTest {
     @Override
     public void writeMessages() {
       for (; unsentCount > 0; unsentCount--) {
-        connection.send(MESSAGE);
+        connection.send(new byte[] {(byte) shardId});
       }
+    }
+
+    @Override
+    public int getShardId() {
+      return shardId;
     }
 
     @Override
@@ -73,7 +81,8 @@ class ClockedConnectionTest {
   }
 
   ClockedConnectionTest() {
-    clock.addSequencer(sequencer, () -> isLeading);
+    clock.addSequencer(SHARD_ID, sequencer, () -> isLeading);
+    clock.addSequencer(OTHER_SHARD_ID, store, () -> true);
     network.listen("store", store, () -> new ClockedAcceptor(store, clock, this::acceptStream));
     first = openStream();
     second = openStream();
@@ -114,13 +123,55 @@ class ClockedConnectionTest {
     runOneSecond();
     assertThat(first.server.receivedCount).as("messages during the stall").isEqualTo(receivedCount);
     assertThat(first.client.receivedCount).isEqualTo(100);
-    assertThat(first.client.connection.isPeerCongested()).as("congestion in the stall").isTrue();
+    assertThat(first.client.connection.isPeerCongested(SHARD_ID))
+        .as("congestion in the stall")
+        .isTrue();
 
     sequencer.resume();
     runOneSecond();
     assertThat(first.server.receivedCount).as("messages after the stall").isEqualTo(2_100);
     repeatAction(1_000, 1_000, first.server::queueMessage);
-    assertThat(first.client.connection.isPeerCongested()).isFalse();
+    assertThat(first.client.connection.isPeerCongested(SHARD_ID)).isFalse();
+  }
+
+  @Test
+  void stalledSequencerDelaysNoOtherShardOfTheConnection() {
+    second.client.shardId = OTHER_SHARD_ID;
+    Runnable sendToBoth =
+        () -> {
+          first.client.queueMessage();
+          second.client.queueMessage();
+        };
+    sequencer.pause();
+    repeatAction(500, 1_000, sendToBoth);
+    int stalledCount = first.server.receivedCount;
+    repeatAction(2_500, 1_000, sendToBoth);
+    runOneSecond();
+    assertThat(second.server.receivedCount).as("messages to the other shard").isEqualTo(3_000);
+    assertThat(second.client.connection.isPeerCongested(OTHER_SHARD_ID)).isFalse();
+    assertThat(first.server.receivedCount)
+        .as("messages to the stalled shard")
+        .isEqualTo(stalledCount);
+
+    sequencer.resume();
+    runOneSecond();
+    assertThat(first.server.receivedCount).as("messages that were held").isEqualTo(3_000);
+  }
+
+  @Test
+  void stalledSequencerDoesNotLengthenThePeriodOfAnotherShard() {
+    second.client.shardId = OTHER_SHARD_ID;
+    sequencer.pause();
+    Runnable exchange =
+        () -> {
+          first.client.queueMessage();
+          second.client.queueMessage();
+          second.server.queueMessage();
+        };
+    repeatAction(40_000, 50, exchange);
+    long frameCount = clock.getSentCount();
+    repeatAction(20_000, 50, exchange);
+    assertThat(clock.getSentCount() - frameCount).as("frames in a second").isGreaterThan(1_000);
   }
 
   @Test

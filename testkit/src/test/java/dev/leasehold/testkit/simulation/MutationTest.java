@@ -562,11 +562,15 @@ class MutationTest {
           withholdsPermitsUntilAStalledSequencerResumes # messages during the stall # SharedConnection # permitCount--; # ''
           withholdsPermitsUntilAStalledSequencerResumes # messages after the stall # ClockedAcceptor # owedPermitCount = hasPermit ? # owedPermitCount = true ?
           withholdsPermitsUntilAStalledSequencerResumes # messages after the stall # SharedConnection # stream.hasRequest || # ''
-          stalledFollowerWithholdsNoPermit # messages to other shards # FrameClock # !isLeading.getAsBoolean() # false
+          stalledFollowerWithholdsNoPermit # messages to other shards # ShardPace # isLeading.getAsBoolean() # true
           requestDuringAFrameGetsTheNextFrame # messages of the second request # ClockedAcceptor # if (hasOutput()) # if (false)
           sendsTheOutputOfASourceThatStaysBusy # messages of the busy source # SharedConnection # awaitOutput(this); # ''
           sendsNoFrameWhileIdle # frames while idle # ClockedAcceptor # owedPermitCount - 1 # owedPermitCount
-          periodGrowsUnderLoadAndReturnsToZero # frames under load # ClockedAcceptor # clock.getPeriodNanos() # 0
+          periodGrowsUnderLoadAndReturnsToZero # frames under load # ClockedAcceptor # clock.countSentFrame(nowNanos) # 0 * clock.countSentFrame(nowNanos)
+          stalledSequencerDelaysNoOtherShardOfTheConnection # messages to the other shard # FrameClock # (shards & ~stalledShards) != 0 # stalledShards == 0
+          stalledSequencerDelaysNoOtherShardOfTheConnection # messages to the stalled shard # FrameClock # return stalledShards & everUsedShards # return 0
+          stalledSequencerDelaysNoOtherShardOfTheConnection # messages that were held # ClockedAcceptor # isRefreshDue = !isClosed; # ''
+          stalledSequencerDoesNotLengthenThePeriodOfAnotherShard # frames in a second # FrameClock # Math.min(periodNanos, pace.getPeriodNanos()) # getPeriodNanos()
           stalledStreamDelaysNoOtherStream # messages of the other stream # SharedConnection # !isTimerSet # false
           sendsTheOutputOfASourceThatStaysBusy # messages of the busy source # SharedConnection # loop.getNanoTime() - endNanos < 0 # true
           closingAStreamLeavesTheOthersOpen # closed ends # SharedConnection # buffer.addOperation(stream.id, FrameHeader.CLOSE); # ''

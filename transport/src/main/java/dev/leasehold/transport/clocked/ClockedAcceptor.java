@@ -3,6 +3,7 @@ package dev.leasehold.transport.clocked;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.codec.DecodingException;
+import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.transport.Connection;
 import dev.leasehold.transport.EventLoop;
 import dev.leasehold.transport.FrameSource;
@@ -36,7 +37,7 @@ public final class ClockedAcceptor extends FrameReader {
   private static final int MINIMUM_DRIFT_DIVISOR = 100_000;
 
   private final EventLoop loop;
-  private final FrameClock clock;
+  private final FrameClock.Client clock;
   private final Supplier<Connection.Listener> listenerFactory;
   private final Map<Long, AcceptedStream> streams = new LinkedHashMap<>();
   private final Runnable sendTask = this::sendFrameWhenDue;
@@ -56,12 +57,17 @@ public final class ClockedAcceptor extends FrameReader {
   private long dueNanos;
   private long minRoundTripNanos = Long.MAX_VALUE / 2;
   private long receiveNanos;
+  private boolean isClosed;
+
+  // A worker that holds back its output for a stalled shard needs a frame to learn of the end.
+  private boolean isRefreshScheduled;
+  private boolean isRefreshDue;
 
   /** The connection and the listeners of its streams run on {@code loop}. */
   public ClockedAcceptor(
       EventLoop loop, FrameClock clock, Supplier<Connection.Listener> listenerFactory) {
     this.loop = loop;
-    this.clock = clock;
+    this.clock = clock.new Client();
     this.listenerFactory = listenerFactory;
     dueNanos = loop.getNanoTime();
     receiveNanos = dueNanos;
@@ -70,14 +76,11 @@ public final class ClockedAcceptor extends FrameReader {
   @Override
   public void onOpened(Connection opened) {
     connection = opened;
-    clock.adjustWorkerCount(1);
   }
 
   @Override
   public void onClosed() {
-    if (connection != null) {
-      clock.adjustWorkerCount(-1);
-    }
+    isClosed = true;
     List.copyOf(streams.keySet()).forEach(this::removeStream);
   }
 
@@ -85,6 +88,7 @@ public final class ClockedAcceptor extends FrameReader {
   void acceptMessage(long streamId, byte[] message) {
     AcceptedStream stream = streams.get(streamId);
     if (stream != null && !stream.isClosed) {
+      clock.countMessage(Frame.peekGroupId(message));
       stream.listener.onFrame(message);
     }
   }
@@ -156,7 +160,10 @@ public final class ClockedAcceptor extends FrameReader {
   }
 
   private synchronized boolean hasOutput() {
-    return !sources.isEmpty() || !buffer.isEmpty() || owedPermitCount >= MIN_OWED_COUNT;
+    return !sources.isEmpty()
+        || !buffer.isEmpty()
+        || isRefreshDue
+        || owedPermitCount >= MIN_OWED_COUNT;
   }
 
   private void sendFrame(long nowNanos) {
@@ -164,21 +171,34 @@ public final class ClockedAcceptor extends FrameReader {
     for (int count = sources.size(); count > 0; count--) {
       sources.remove().writeMessagesOrClose(requireNonNull(connection));
     }
-    boolean hasPermit = clock.countSentFrame(nowNanos);
-    long periodNanos = clock.getPeriodNanos();
+    long periodNanos = clock.countSentFrame(nowNanos);
+    boolean hasPermit = clock.hasPermit();
+    long stalledShards = clock.getStalledShards();
+    isRefreshDue = false;
+    if (stalledShards != 0 && !isRefreshScheduled) {
+      isRefreshScheduled = true;
+      loop.schedule(PERMIT_RETRY_NANOS, this::refreshHeader);
+    }
     synchronized (this) {
       buffer.sendFrame(
           requireNonNull(connection),
           FrameHeader.addTime(0, loop.getNanoTime()),
           (int) (periodNanos / 1000),
           hasPermit,
-          clock.isCongested());
+          clock.getCongestedShards(),
+          stalledShards);
     }
     owedPermitCount = hasPermit ? Math.max(0, owedPermitCount - 1) : owedPermitCount;
     long slotNanos = Long.highestOneBit(1 + periodNanos / TIMER_SLOTS_PER_PERIOD);
     dueNanos =
         (nowNanos + (hasPermit ? periodNanos : Math.max(periodNanos, PERMIT_RETRY_NANOS)))
             & -slotNanos;
+  }
+
+  private void refreshHeader() {
+    isRefreshScheduled = false;
+    isRefreshDue = !isClosed;
+    scheduleFrame();
   }
 
   private final class AcceptedStream implements Connection {

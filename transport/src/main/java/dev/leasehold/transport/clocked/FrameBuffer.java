@@ -35,10 +35,12 @@ final class FrameBuffer {
       int timeMicros,
       int periodMicros,
       boolean hasPermit,
-      boolean isCongested) {
+      long congestedShards,
+      long stalledShards) {
     messages.addFirst(
         FrameHeader.CODEC.encode(
-            new FrameHeader(timeMicros, periodMicros, hasPermit, isCongested, operations)));
+            new FrameHeader(
+                timeMicros, periodMicros, hasPermit, congestedShards, stalledShards, operations)));
     connection.sendAll(messages);
     operations.clear();
     messages.clear();

@@ -1,12 +1,14 @@
 package dev.leasehold.transport.clocked;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.transport.HopStages;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
-import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -22,122 +24,57 @@ import org.jspecify.annotations.Nullable;
  * model of the hardware, and stays small if a delay does not depend on the period. The sum is least
  * at a multiple that grows with the square root of the number of workers. On a nearly idle node the
  * period is 0. See journal/decisions/store/clocked-connection.md.
+ *
+ * <p>Each shard that the node leads has its own period, and a connection gets the shortest of those
+ * that it uses. Sets of shards are bit masks.
  */
 public final class FrameClock {
-  private static final long UPDATE_INTERVAL_NANOS = 20_000_000;
+  static final long UPDATE_INTERVAL_NANOS = 20_000_000;
 
-  /** Up to this rate, frames cost too little to be delayed. */
-  private static final int IDLE_FRAMES_PER_SECOND = 4_000;
-
-  /** Above that rate, the period grows to at least this, which is less than a commit takes. */
-  private static final long BUSY_PERIOD_NANOS = 2_000_000;
-
-  private static final long MAX_PERIOD_NANOS = 250_000_000;
-  private static final long MAX_SAMPLE_AGE_NANOS = 500_000_000;
-  private static final long MIN_STEP_NANOS = 20_000;
-
-  /**
-   * Up to this many workers, the period equals the queueing delay. It is three times that at 200.
-   */
-  private static final double SMALL_FLEET_SIZE = 22;
-
-  private static final int STEP_DIVISOR = 10;
-
-  /** No permit is given while a sequencer is this far behind, which bounds its queue. */
-  private static final long MAX_SEQUENCER_DELAY_NANOS = 100_000_000;
-
-  /**
-   * A sequencer's delay above this, at two updates in a row, begins congestion. Two without it end
-   * it.
-   */
-  private static final long CONGESTION_DELAY_NANOS = 20_000_000;
-
-  /** So is this queueing delay in most round trips. */
-  private static final long CONGESTION_ROUND_TRIP_DELAY_NANOS = 33_000_000;
+  /** A connection uses the shards to which it has sent a message in its last two such intervals. */
+  private static final long ACTIVITY_INTERVAL_NANOS = 1_000_000_000;
 
   private final LongSupplier nanoClock;
-  private final List<DelayProbe> probes = new CopyOnWriteArrayList<>();
+  private final AtomicReferenceArray<@Nullable ShardPace> paces =
+      new AtomicReferenceArray<>(Frame.MAX_SHARD_COUNT);
+
+  /** For the connections that use no shard which this node leads. */
+  private final ShardPace defaultPace;
+
   private final LongAdder sentCount = new LongAdder();
   private final LongAdder receivedCount = new LongAdder();
-
   private volatile @Nullable Timer periods;
 
   /** The round trips of the received frames, without the time in the worker. */
   private volatile @Nullable Timer roundTrips;
 
-  /** The number of round trips with a high queueing delay, minus the number of the others. */
-  private final LongAdder delayBalance = new LongAdder();
-
-  /** As {@link #delayBalance}, for {@link #CONGESTION_ROUND_TRIP_DELAY_NANOS}. */
-  private final LongAdder congestionBalance = new LongAdder();
-
-  private volatile boolean isCongested;
-  private boolean hadLongQueue;
-  private volatile long periodNanos;
-  private volatile boolean isPermitWithheld;
   private volatile long updateNanos;
-  private volatile double periodPerDelay = 1;
-  private int workerCount;
-  private long previousSentCount;
-
-  /** Measures how long a task waits for one sequencer. */
-  private final class DelayProbe {
-    private final Executor sequencer;
-    private final BooleanSupplier isLeading;
-    private long startNanos;
-    private volatile long delayNanos;
-    private volatile boolean isWaiting;
-
-    DelayProbe(Executor sequencer, BooleanSupplier isLeading) {
-      this.isLeading = isLeading;
-      this.sequencer = sequencer;
-    }
-
-    long measureDelayNanos(long nowNanos) {
-      if (!isLeading.getAsBoolean()) {
-        return 0;
-      }
-      if (isWaiting) {
-        return nowNanos - startNanos;
-      }
-      // A result from before an idle period says nothing.
-      long latestNanos = nowNanos - startNanos - delayNanos > MAX_SAMPLE_AGE_NANOS ? 0 : delayNanos;
-      isWaiting = true;
-      startNanos = nowNanos;
-      sequencer.execute(
-          () -> {
-            delayNanos = nanoClock.getAsLong() - nowNanos;
-            isWaiting = false;
-          });
-      return latestNanos;
-    }
-  }
+  private volatile long activityStartNanos;
+  private volatile long ledShards;
+  private volatile long congestedShards;
+  private volatile long stalledShards;
 
   public FrameClock(LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
+    defaultPace = new ShardPace(nanoClock, Runnable::run, () -> false);
     updateNanos = nanoClock.getAsLong();
+    activityStartNanos = updateNanos;
   }
 
   /**
-   * {@code sequencer} runs a task after the workers' messages that wait for one group. Its delay
-   * counts only while {@code isLeading}, so a follower that catches up stops no other shard.
+   * {@code sequencer} runs a task after the workers' messages that wait for the shard. Its delay
+   * counts only while {@code isLeading}.
    */
-  public void addSequencer(Executor sequencer, BooleanSupplier isLeading) {
-    probes.add(new DelayProbe(sequencer, isLeading));
+  public void addSequencer(int shardId, Executor sequencer, BooleanSupplier isLeading) {
+    paces.set(shardId, new ShardPace(nanoClock, sequencer, isLeading));
   }
 
-  /** Records that a worker has connected (1) or disconnected (-1). */
-  synchronized void adjustWorkerCount(int difference) {
-    workerCount += difference;
-    periodPerDelay = Math.max(1, Math.sqrt(workerCount / SMALL_FLEET_SIZE));
-  }
-
-  /** Returns whether workers should begin fewer ticks. */
-  boolean isCongested() {
-    return isCongested;
-  }
-
+  /** Returns the longest period. */
   public long getPeriodNanos() {
+    long periodNanos = defaultPace.getPeriodNanos();
+    for (long shards = ledShards; shards != 0; shards &= shards - 1) {
+      periodNanos = Math.max(periodNanos, getFirstPace(shards).getPeriodNanos());
+    }
     return periodNanos;
   }
 
@@ -161,54 +98,112 @@ public final class FrameClock {
     }
   }
 
-  /** {@code minRoundTripNanos} is the least round trip of the frame's connection. */
-  void countReceivedFrame(long roundTripNanos, long minRoundTripNanos) {
-    receivedCount.increment();
-    recordDuration(roundTrips, roundTripNanos);
-    long delayNanos = roundTripNanos - minRoundTripNanos;
-    delayBalance.add(periodPerDelay * delayNanos > periodNanos ? 1 : -1);
-    congestionBalance.add(delayNanos > CONGESTION_ROUND_TRIP_DELAY_NANOS ? 1 : -1);
+  /** Returns the pace of the lowest of {@code shards}, or the default one if there is none. */
+  private ShardPace getFirstPace(long shards) {
+    return shards == 0
+        ? defaultPace
+        : requireNonNull(paces.get(Long.numberOfTrailingZeros(shards)));
   }
 
-  /** Returns whether the frame carries a permit. */
-  boolean countSentFrame(long nowNanos) {
-    sentCount.increment();
-    recordDuration(periods, periodNanos);
-    if (nowNanos - updateNanos >= UPDATE_INTERVAL_NANOS) {
-      updatePeriod(nowNanos);
-    }
-    return !isPermitWithheld;
-  }
-
-  private synchronized void updatePeriod(long nowNanos) {
+  private synchronized void updatePeriods(long nowNanos) {
     long elapsedNanos = nowNanos - updateNanos;
     if (elapsedNanos < UPDATE_INTERVAL_NANOS) {
       return;
     }
     updateNanos = nowNanos;
-    long frameCount = sentCount.sum() - previousSentCount;
-    previousSentCount += frameCount;
-    long sequencerDelayNanos = 0;
-    for (DelayProbe probe : probes) {
-      sequencerDelayNanos = Math.max(sequencerDelayNanos, probe.measureDelayNanos(nowNanos));
+    boolean endsInterval = nowNanos - activityStartNanos >= ACTIVITY_INTERVAL_NANOS;
+    defaultPace.updatePeriod(nowNanos, elapsedNanos);
+    long led = 0;
+    long congested = 0;
+    long stalled = 0;
+    for (int shardId = 0; shardId < paces.length(); shardId++) {
+      ShardPace pace = paces.get(shardId);
+      if (pace != null) {
+        if (endsInterval) {
+          pace.endActivityInterval();
+        }
+        pace.updatePeriod(nowNanos, elapsedNanos);
+        led |= pace.isLed() ? 1L << shardId : 0;
+        congested |= pace.isCongested() ? 1L << shardId : 0;
+        stalled |= pace.isStalled() ? 1L << shardId : 0;
+      }
     }
-    isPermitWithheld = sequencerDelayNanos > MAX_SEQUENCER_DELAY_NANOS;
-    boolean hasLongQueue =
-        congestionBalance.sumThenReset() > 0 || sequencerDelayNanos > CONGESTION_DELAY_NANOS;
-    if (hasLongQueue == hadLongQueue) {
-      isCongested = hasLongQueue;
+    ledShards = led;
+    congestedShards = congested;
+    stalledShards = stalled;
+    activityStartNanos = endsInterval ? nowNanos : activityStartNanos;
+  }
+
+  /** One connection's use of the clock. It belongs to the connection's loop. */
+  final class Client {
+    private long intervalStartNanos;
+    private long currentShards;
+    private long previousShards;
+    private long everUsedShards;
+
+    void countMessage(int groupId) {
+      if (groupId < 0 || groupId >= paces.length()) {
+        return;
+      }
+      if (intervalStartNanos != activityStartNanos) {
+        intervalStartNanos = activityStartNanos;
+        previousShards = currentShards;
+        currentShards = 0;
+      }
+      long shard = 1L << groupId;
+      ShardPace pace = (currentShards & shard) == 0 ? paces.get(groupId) : null;
+      if (pace != null) {
+        currentShards |= shard;
+        everUsedShards |= shard;
+        pace.countActiveConnection();
+      }
     }
-    hadLongQueue = hasLongQueue;
-    boolean isDelayed = delayBalance.sumThenReset() > 0 || sequencerDelayNanos > periodNanos;
-    boolean isBusy = frameCount * 1e9 > (double) IDLE_FRAMES_PER_SECOND * elapsedNanos;
-    long period = periodNanos;
-    // A step takes effect a period later, so a long period would oscillate with steps in
-    // proportion.
-    long stepNanos = MIN_STEP_NANOS + Math.min(period, UPDATE_INTERVAL_NANOS) / STEP_DIVISOR;
-    long stepCount =
-        isBusy && (isDelayed || period < BUSY_PERIOD_NANOS)
-            ? 1
-            : -(elapsedNanos / UPDATE_INTERVAL_NANOS);
-    periodNanos = Math.clamp(period + stepCount * stepNanos, 0, MAX_PERIOD_NANOS);
+
+    /** {@code minRoundTripNanos} is the least round trip of the connection. */
+    void countReceivedFrame(long roundTripNanos, long minRoundTripNanos) {
+      receivedCount.increment();
+      recordDuration(roundTrips, roundTripNanos);
+      long shards = getUsedShards();
+      do {
+        getFirstPace(shards).countRoundTrip(roundTripNanos - minRoundTripNanos);
+        shards &= shards - 1;
+      } while (shards != 0);
+    }
+
+    /** Returns the period that follows the frame. */
+    long countSentFrame(long nowNanos) {
+      if (nowNanos - updateNanos >= UPDATE_INTERVAL_NANOS) {
+        updatePeriods(nowNanos);
+      }
+      long periodNanos = Long.MAX_VALUE;
+      long shards = getUsedShards();
+      do {
+        ShardPace pace = getFirstPace(shards);
+        pace.countSentFrame();
+        periodNanos = Math.min(periodNanos, pace.getPeriodNanos());
+        shards &= shards - 1;
+      } while (shards != 0);
+      sentCount.increment();
+      recordDuration(periods, periodNanos);
+      return periodNanos;
+    }
+
+    /** Returns false if every shard that the connection uses is stalled. */
+    boolean hasPermit() {
+      long shards = getUsedShards();
+      return shards == 0 || (shards & ~stalledShards) != 0;
+    }
+
+    long getCongestedShards() {
+      return congestedShards & everUsedShards;
+    }
+
+    long getStalledShards() {
+      return stalledShards & everUsedShards;
+    }
+
+    private long getUsedShards() {
+      return (currentShards | previousShards) & ledShards;
+    }
   }
 }

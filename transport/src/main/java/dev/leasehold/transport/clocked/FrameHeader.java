@@ -12,14 +12,16 @@ import java.util.List;
  *     for which the worker has had it, so that the store node gets the round trip
  * @param periodMicros from a store node, its current period
  * @param hasPermit from a store node, whether the worker may send one more frame
- * @param isCongested from a store node, see {@link Connection#isPeerCongested}
+ * @param congestedShards from a store node, a bit mask; see {@link Connection#isPeerCongested}
+ * @param stalledShards from a store node, a bit mask of the shards whose sources must wait
  * @param operations for each item in order, the result of {@link #encodeOperation}
  */
 record FrameHeader(
     int timeMicros,
     int periodMicros,
     boolean hasPermit,
-    boolean isCongested,
+    long congestedShards,
+    long stalledShards,
     List<Long> operations) {
   static final Codec<FrameHeader> CODEC = Codec.of(FrameHeader.class);
 
@@ -48,6 +50,10 @@ record FrameHeader(
 
   static int getKind(long operation) {
     return Math.floorMod(operation, KIND_COUNT);
+  }
+
+  static boolean containsShard(long shards, int shardId) {
+    return shardId >= 0 && shardId < Long.SIZE && (shards & (1L << shardId)) != 0;
   }
 
   /** Returns {@code timeMicros} plus {@code nanos}, wrapped. */

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,6 +112,10 @@ final class SharedConnection extends FrameReader {
     sendFrameIfReady();
   }
 
+  private synchronized long getStalledShards() {
+    return latestHeader == null ? 0 : latestHeader.stalledShards();
+  }
+
   private void openStream(ClientStream stream) {
     buffer.addOperation(stream.id, FrameHeader.OPEN);
     stream.loop.execute(() -> stream.listener.onOpened(stream));
@@ -151,7 +156,8 @@ final class SharedConnection extends FrameReader {
           timeMicros,
           0,
           /* hasPermit= */ false,
-          /* isCongested= */ false);
+          /* congestedShards= */ 0,
+          /* stalledShards= */ 0);
     } else if (!isTimerSet) {
       isTimerSet = true;
       socketLoop.schedule(deadlineNanos - nowNanos, this::endWait);
@@ -227,9 +233,10 @@ final class SharedConnection extends FrameReader {
     }
 
     @Override
-    public boolean isPeerCongested() {
+    public boolean isPeerCongested(int shardId) {
       synchronized (SharedConnection.this) {
-        return latestHeader != null && latestHeader.isCongested();
+        return latestHeader != null
+            && FrameHeader.containsShard(latestHeader.congestedShards(), shardId);
       }
     }
 
@@ -249,7 +256,7 @@ final class SharedConnection extends FrameReader {
     void markClosed() {
       if (!isClosed.getAndSet(true)) {
         loop.execute(listener::onClosed);
-        finishOutput();
+        finishOutput(/* hasHeldSource= */ false, 0);
       }
     }
 
@@ -294,21 +301,33 @@ final class SharedConnection extends FrameReader {
     }
 
     void collectOutput(long endNanos) {
-      if (loop.getNanoTime() - endNanos < 0 && sources.stream().anyMatch(FrameSource::isBusy)) {
+      long stalledShards = getStalledShards();
+      Predicate<FrameSource> isHeld =
+          source -> FrameHeader.containsShard(stalledShards, source.getShardId());
+      if (loop.getNanoTime() - endNanos < 0
+          && sources.stream().anyMatch(source -> source.isBusy() && !isHeld.test(source))) {
         loop.schedule(0, () -> collectOutput(endNanos));
         return;
       }
-      while (!sources.isEmpty()) {
-        sources.removeFirst().writeMessagesOrClose(this);
+      for (int index = 0; index < sources.size(); ) {
+        if (isHeld.test(sources.get(index))) {
+          index++;
+        } else {
+          sources.remove(index).writeMessagesOrClose(this);
+        }
       }
-      finishOutput();
+      finishOutput(!sources.isEmpty(), stalledShards);
     }
 
-    private void finishOutput() {
+    /** {@code stalledShards} are those for which sources were held. */
+    private void finishOutput(boolean hasHeldSource, long stalledShards) {
       synchronized (SharedConnection.this) {
         awaitedCount -= isAwaited ? 1 : 0;
         isAwaited = false;
-        hasRequest = false;
+        hasRequest = hasHeldSource && !isClosed.get();
+        if (hasRequest && stalledShards != getStalledShards()) {
+          awaitOutput(this);
+        }
         hasEverRequested &= !isClosed.get();
         if (connection != null) {
           sendFrameIfReady();

@@ -51,7 +51,7 @@ class ClockedSocketTest {
     NettyEventLoop storeLoop = createLoop();
     NettyEventLoop sequencer = createLoop();
     FrameClock clock = new FrameClock(System::nanoTime);
-    clock.addSequencer(sequencer, () -> true);
+    clock.addSequencer(0, sequencer, () -> true);
     network.listenForServices(
         address,
         storeLoop,

@@ -171,8 +171,9 @@ final class ShardRegistrations implements Link.Listener {
   }
 
   private static void continueDrain(ShardRegistration registration, Drain drain) {
-    registration.requestMoves(Math.ceilDiv(registration.getActivations().size(), drain.remainingRoundCount));
-drain.remainingRoundCount = Math.max(1, drain.remainingRoundCount - 1);
+    registration.requestMoves(
+        Math.ceilDiv(registration.getActivations().size(), drain.remainingRoundCount));
+    drain.remainingRoundCount = Math.max(1, drain.remainingRoundCount - 1);
     drain.emptyRoundCount =
         registration.isDrained() ? Math.min(drain.emptyRoundCount + 1, DRAIN_EMPTY_ROUND_COUNT) : 0;
   }
