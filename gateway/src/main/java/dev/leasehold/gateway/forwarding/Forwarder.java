@@ -242,7 +242,7 @@ public final class Forwarder implements Link.Listener {
     }
   }
 
-  /** Keeps the links to all shards open while there are calls or subscriptions. */
+  /** Keeps the links to all shards open while there are calls, subscriptions or watches. */
   private void recordUse() {
     links.recordUse();
     if (!isUseCheckScheduled) {
@@ -251,7 +251,7 @@ public final class Forwarder implements Link.Listener {
           ShardLinks.USE_INTERVAL_NANOS,
           () -> {
             isUseCheckScheduled = false;
-            if (getPendingCallCount() + subscriptionCount > 0) {
+            if (getPendingCallCount() + subscriptionCount + watchCount > 0) {
               recordUse();
             }
           });

@@ -135,6 +135,21 @@ class ClockedConnectionTest {
   }
 
   @Test
+  void withholdsPermitsFromMessagesWithoutASource() {
+    Runnable sendMessage = () -> first.client.connection.send(MESSAGE);
+    sequencer.pause();
+    repeatAction(1_000, 1_000, sendMessage);
+    int receivedCount = first.server.receivedCount;
+    repeatAction(1_000, 1_000, sendMessage);
+    assertThat(first.server.receivedCount).as("messages during the stall").isEqualTo(receivedCount);
+
+    sequencer.resume();
+    repeatAction(1_000, 1_000, sendMessage);
+    runOneSecond();
+    assertThat(first.server.receivedCount).as("messages after the stall").isEqualTo(3_000);
+  }
+
+  @Test
   void stalledSequencerDelaysNoOtherShardOfTheConnection() {
     second.client.shardId = OTHER_SHARD_ID;
     Runnable sendToBoth =
@@ -164,7 +179,7 @@ class ClockedConnectionTest {
     sequencer.pause();
     Runnable exchange =
         () -> {
-          first.client.queueMessage();
+          first.client.connection.send(MESSAGE);
           second.client.queueMessage();
           second.server.queueMessage();
         };

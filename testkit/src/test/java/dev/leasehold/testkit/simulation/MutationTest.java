@@ -559,8 +559,8 @@ class MutationTest {
       textBlock =
           """
           returnsPermitsToAWorkerThatGetsNoMessages # messages without replies # ClockedAcceptor # ++owedPermitCount >= MIN_OWED_COUNT # ++owedPermitCount < 0
-          withholdsPermitsUntilAStalledSequencerResumes # messages during the stall # SharedConnection # permitCount--; # ''
-          withholdsPermitsUntilAStalledSequencerResumes # messages after the stall # ClockedAcceptor # owedPermitCount = hasPermit ? # owedPermitCount = true ?
+          withholdsPermitsFromMessagesWithoutASource # messages during the stall # SharedConnection # permitCount--; # ''
+          withholdsPermitsFromMessagesWithoutASource # messages after the stall # ClockedAcceptor # owedPermitCount = hasPermit ? # owedPermitCount = true ?
           withholdsPermitsUntilAStalledSequencerResumes # messages after the stall # SharedConnection # stream.hasRequest || # ''
           stalledFollowerWithholdsNoPermit # messages to other shards # ShardPace # isLeading.getAsBoolean() # true
           requestDuringAFrameGetsTheNextFrame # messages of the second request # ClockedAcceptor # if (hasOutput()) # if (false)

@@ -226,10 +226,15 @@ final class SharedConnection extends FrameReader {
       }
       sources.add(source);
       synchronized (SharedConnection.this) {
-        hasRequest = true;
-        hasEverRequested = true;
-        awaitOutput(this);
+        registerRequest();
       }
+    }
+
+    /** Runs under the connection's lock. */
+    private void registerRequest() {
+      hasRequest = true;
+      hasEverRequested = true;
+      awaitOutput(this);
     }
 
     @Override
@@ -326,7 +331,7 @@ final class SharedConnection extends FrameReader {
         isAwaited = false;
         hasRequest = hasHeldSource && !isClosed.get();
         if (hasRequest && stalledShards != getStalledShards()) {
-          awaitOutput(this);
+          registerRequest();
         }
         hasEverRequested &= !isClosed.get();
         if (connection != null) {
