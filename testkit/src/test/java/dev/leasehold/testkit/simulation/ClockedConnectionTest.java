@@ -175,18 +175,25 @@ class ClockedConnectionTest {
 
   @Test
   void stalledSequencerDoesNotLengthenThePeriodOfAnotherShard() {
-    second.client.shardId = OTHER_SHARD_ID;
-    sequencer.pause();
-    Runnable exchange =
+    List<Stream> streams = new ArrayList<>();
+    for (int index = 0; index < 40; index++) {
+      streams.add(
+          openStream(
+              new ClockedNetwork(network, new SimulatedProcess("worker-" + index, scheduler, 0))));
+    }
+    Runnable exchangeMessages =
         () -> {
-          first.client.connection.send(MESSAGE);
-          second.client.queueMessage();
-          second.server.queueMessage();
+          for (Stream stream : streams) {
+            stream.client.connection.send(MESSAGE);
+            stream.client.connection.send(new byte[] {OTHER_SHARD_ID});
+            stream.server.queueMessage();
+          }
         };
-    repeatAction(40_000, 50, exchange);
+    sequencer.pause();
+    repeatAction(3_000, 1_000, exchangeMessages);
     long frameCount = clock.getSentCount();
-    repeatAction(20_000, 50, exchange);
-    assertThat(clock.getSentCount() - frameCount).as("frames in a second").isGreaterThan(1_000);
+    repeatAction(1_000, 1_000, exchangeMessages);
+    assertThat(clock.getSentCount() - frameCount).as("frames in a second").isGreaterThan(10_000);
   }
 
   @Test
@@ -293,9 +300,13 @@ class ClockedConnectionTest {
   }
 
   private Stream openStream() {
+    return openStream(worker);
+  }
+
+  private Stream openStream(ClockedNetwork workerNetwork) {
     SimulatedProcess loop = new SimulatedProcess("stream", scheduler, 0);
     Endpoint client = new Endpoint();
-    worker.connect("store", loop, client);
+    workerNetwork.connect("store", loop, client);
     runOneSecond();
     return new Stream(loop, client, accepted.getLast());
   }

@@ -72,7 +72,8 @@ final class LateChains {
     // A job that keeps sending to itself does not drain, and its root may be needed to end it.
     if (chain.hopCount() >= ChainBudget.DEEP_HOP_COUNT) {
       // Only such jobs remain if no other message of the root has run since this one arrived.
-      stoppedRoots.computeIfPresent(root, (_, lateNanos) -> nowNanos - lateNanos > delayNanos ? null : lateNanos);
+      stoppedRoots.computeIfPresent(
+          root, (_, lateNanos) -> nowNanos - lateNanos > delayNanos ? null : lateNanos);
     } else if (rootCosts.containsKey(root)) {
       stoppedRoots.put(root, nowNanos);
     }
