@@ -177,7 +177,7 @@ public final class StoreNode implements AutoCloseable {
                       new OffloadedNetwork(network, resources.getChannelLoop(groupId)),
                       List.of(config.getAddress())),
               meterRegistry,
-              factory.getHeapBytes() / shardMap.getShardCount(),
+              () -> factory.getHeapBytes() / coordinator.getHostedShardCount(),
               () -> coordinator.getGroupDisk(groupId).isLow(),
               () -> coordinator.getGroupDisk(groupId).freeBytes(),
               this::isDataLossAccepted,

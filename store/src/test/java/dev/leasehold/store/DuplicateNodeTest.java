@@ -255,7 +255,8 @@ class DuplicateNodeTest {
           false,
           number,
           List.of(new Incarnation(name, number, false)),
-          HIGHEST_NUMBER);
+          HIGHEST_NUMBER,
+          List.of());
     }
 
     @Override

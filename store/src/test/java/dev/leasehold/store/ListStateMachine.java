@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
+import java.util.Random;
 
 /**
  * A replicated list. A request appends its body unless that is the last element, and returns the
@@ -28,6 +29,9 @@ final class ListStateMachine implements StateMachine {
 
   /** The log of the latest period of leadership. */
   volatile ReplicatedLog leaderLog;
+
+  /** The random bytes that a checkpoint stores beside each element. */
+  volatile int paddingBytes;
 
   ListStateMachine(StorageView view) {
     this(view, () -> {});
@@ -68,6 +72,12 @@ final class ListStateMachine implements StateMachine {
       public void writeTo(StorageWriter writer) {
         for (int index = 0; index < added.size(); index++) {
           writer.put(encodeKey(firstIndex + index), added.get(index));
+          if (paddingBytes > 0) {
+            byte[] padding = new byte[paddingBytes];
+            new Random(firstIndex + index).nextBytes(padding);
+            writer.put(
+                ByteBuffer.wrap(encodeKey(firstIndex + index)).put((byte) 2).array(), padding);
+          }
         }
       }
 

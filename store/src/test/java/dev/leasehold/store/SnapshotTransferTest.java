@@ -8,9 +8,17 @@ import com.alipay.sofa.jraft.storage.FileService;
 import com.alipay.sofa.jraft.storage.io.LocalDirReader;
 import com.alipay.sofa.jraft.util.ByteBufferCollector;
 import com.sun.management.ThreadMXBean;
+import dev.leasehold.store.storage.DurableFiles;
+import java.io.File;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.slf4j.LoggerFactory;
@@ -31,6 +39,53 @@ class SnapshotTransferTest {
     } finally {
       logger.setLevel(null);
     }
+  }
+
+  @Test
+  void resumesCopyAfterTheSenderHasRestarted() throws Exception {
+    try (StoreFixture cluster = new StoreFixture(directory, 1, "a")) {
+      cluster.checkpointLogBytes = 500;
+      cluster.startNodes("a");
+      cluster.waitUntilReady();
+      cluster.stateMachines.get("a/0").paddingBytes = 12 * CHUNK_BYTES;
+      for (int index = 0; index < 8; index++) {
+        // Each element ends up in a table file of its own.
+        List<Path> previous = listSnapshots("a");
+        cluster.appendElements(1);
+        cluster.waitUntil(() -> !previous.containsAll(listSnapshots("a")));
+      }
+      cluster.assignAddress("b");
+      cluster.startNodes("b");
+      File copyDirectory = directory.resolve("b/groups/shard-0/snapshots/temp").toFile();
+      cluster.waitUntil(() -> listLargeFiles(copyDirectory).size() >= 2);
+      cluster.stopNodes("a");
+      // The link keeps the file system from reusing the inode.
+      File copiedFile =
+          Collections.max(listLargeFiles(copyDirectory), Comparator.comparingLong(File::length));
+      Path link = Files.createLink(directory.resolve("link"), copiedFile.toPath());
+
+      cluster.startNodes("a");
+      cluster.waitUntil(() -> cluster.getConfiguration(0).voters().size() == 2);
+      assertThat(Files.isSameFile(link, listSnapshots("b").getLast().resolve(copiedFile.getName())))
+          .isTrue();
+      cluster.stopNodes("b");
+      cluster.startNodes("b");
+      cluster.appendElements(1);
+      assertThat(directory.resolve("b/corrupt")).doesNotExist();
+    }
+  }
+
+  private List<Path> listSnapshots(String name) throws IOException {
+    return DurableFiles.listDirectory(directory.resolve(name + "/groups/shard-0/snapshots"))
+        .stream()
+        .filter(path -> !path.endsWith("temp"))
+        .toList();
+  }
+
+  private static List<File> listLargeFiles(File parent) {
+    return Arrays.stream(Objects.requireNonNullElse(parent.listFiles(), new File[0]))
+        .filter(file -> file.length() > CHUNK_BYTES)
+        .toList();
   }
 
   @Test

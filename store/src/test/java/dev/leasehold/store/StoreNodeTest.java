@@ -8,6 +8,7 @@ import com.alipay.sofa.jraft.NodeManager;
 import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.store.node.DataDirectory;
 import dev.leasehold.store.peer.ReplicaStatus;
+import dev.leasehold.store.shard.leader.ShardContext;
 import dev.leasehold.store.storage.DurableFiles;
 import dev.leasehold.transport.machine.Polling;
 import java.io.IOException;
@@ -303,6 +304,22 @@ class StoreNodeTest {
   }
 
   @Test
+  void dividesTheHeapAmongTheShardsThatANodeHosts() throws Exception {
+    cluster = new StoreFixture(directory, 4, "a", "b", "c");
+    cluster.heapSizes.put("a", 400_000_000L);
+    cluster.startNodes("a", "b", "c");
+    cluster.waitUntilReady();
+    ShardContext context = cluster.contexts.get("a/0");
+    assertThat(context.heapBytes()).isEqualTo(100_000_000);
+    for (String name : List.of("d", "e", "f")) {
+      cluster.assignAddress(name);
+      cluster.startNodes(name);
+    }
+    cluster.waitUntil(() -> context.heapBytes() == 200_000_000);
+    cluster.appendElements(1);
+  }
+
+  @Test
   void addsVoterWhoseCatchUpWasMissedInIdleGroup() throws Exception {
     startCluster(1, "a");
     List<Node> leaders = NodeManager.getInstance().getAllNodes();
@@ -408,10 +425,10 @@ class StoreNodeTest {
       cluster.assignAddress(name);
       cluster.startNodes(name);
     }
-    cluster.waitUntil(() -> listReplicaNodes().equals(List.of("a", "b", "e")));
+    cluster.waitUntilReady();
     String removedName = "a";
     // The placement's next choice for shard 0.
-    String fullName = "d";
+    String fullName = "e";
     // A file at the path of the replica's directory makes every write fail.
     Path replicaDirectory = directory.resolve(fullName + "/groups/shard-0");
     cluster.waitUntil(() -> !Files.exists(replicaDirectory));
@@ -429,16 +446,8 @@ class StoreNodeTest {
             _ -> {})) {
       maintenance.removeNode(removedName);
     }
-    // The full node stays a learner. The leader must have no change in progress for longer than the
-    // commands' polling interval.
-    cluster.waitUntil(() -> cluster.getConfiguration(0).includesNode(fullName));
-    cluster.waitUntil(
-        () ->
-            !Polling.waitUntil(
-                Duration.ofMillis(500),
-                Duration.ofMillis(10),
-                () -> cluster.getConfiguration(0).voters().isEmpty()));
-    assertThat(cluster.getConfiguration(0).listVoterNames()).hasSize(3).doesNotContain(fullName);
+    assertThat(cluster.getConfiguration(0).listVoterNames())
+        .containsExactlyInAnyOrder("b", "c", "d");
     cluster.appendElements(1);
   }
 

@@ -115,7 +115,7 @@ final class MaintenanceListener implements Connection.Listener {
     if (supervisor == null) {
       throw new IllegalArgumentException("groupId " + groupId + " does not exist");
     }
-    if (reconciler.getPlacement().getReplicaNames(groupId).size() < StoreMember.MIN_REPLICA_COUNT) {
+    if (reconciler.getTargetNames(groupId).size() < StoreMember.MIN_REPLICA_COUNT) {
       throw new IllegalArgumentException("Rebuilding a replica needs at least 3 store nodes");
     }
     Replica replica = supervisor.getReplica();

@@ -3,6 +3,7 @@ package dev.leasehold.store.node;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.google.protobuf.Message;
 import dev.leasehold.protocol.ShardMap;
+import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.protocol.shard.LinkMessage;
 import dev.leasehold.store.StoreNodeConfig;
 import dev.leasehold.store.group.GroupHost;
@@ -16,6 +17,7 @@ import dev.leasehold.store.peer.ReplicaStatus;
 import dev.leasehold.store.peer.StoreMember;
 import dev.leasehold.store.replication.Replica;
 import dev.leasehold.store.replication.ReplicaContext;
+import dev.leasehold.store.replication.SnapshotCopyPacer;
 import dev.leasehold.store.storage.DiskSpace;
 import dev.leasehold.transport.Connection;
 import dev.leasehold.transport.netty.NettyEventLoop;
@@ -30,6 +32,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -63,6 +66,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
   private final ClusterAdmission admission;
   private final Incarnations incarnations;
   private final MembershipWriter membershipWriter;
+  private final PlacementTracker tracker;
   private final ReplicaReconciler reconciler;
   private final Map<Integer, ReplicaSupervisor> supervisors = new TreeMap<>();
 
@@ -75,6 +79,8 @@ public final class NodeCoordinator implements PeerTransport.Handler {
   private String reportedAddress;
 
   private final AtomicLong announcedMapVersion = new AtomicLong();
+  private volatile int hostedShardCount = 1;
+  private volatile boolean hadReplicaAtStart;
   private volatile boolean isStopped;
   private volatile boolean isReady;
 
@@ -101,12 +107,13 @@ public final class NodeCoordinator implements PeerTransport.Handler {
             transport,
             resources.getDatabaseOptions(),
             resources.getBlockingExecutor(),
-            config.checkpointLogBytes() / shardCount,
-            () -> diskSpace.getFreeBytes() / shardCount,
-            heapBytes / shardCount,
+            () -> config.checkpointLogBytes() / getHostedShardCount(),
+            () -> diskSpace.getFreeBytes() / getHostedShardCount(),
+            () -> heapBytes / getHostedShardCount(),
             () -> placedMembers,
             directory::getDirectoryId,
-            this::areIncarnationsSaved);
+            this::areIncarnationsSaved,
+            new SnapshotCopyPacer());
     membership = new Membership(config, heapBytes, directory.getSavedMembers());
     directory.getLostNames().forEach(membership::removeMember);
     leaderStability = new LeaderStability(directory.getShardMap().listGroupIds());
@@ -115,11 +122,13 @@ public final class NodeCoordinator implements PeerTransport.Handler {
         new Incarnations(config.name(), directory.readIncarnations(), loop.getNanoTime());
     membershipWriter =
         new MembershipWriter(config, directory, context, membership, admission, fatalErrorHandler);
-    reconciler =
-        new ReplicaReconciler(
-            config.name(),
-            transport,
-            new ReplicaPlacement(directory.getShardMap().listGroupIds(), placedMembers));
+    tracker = new PlacementTracker(directory.getShardMap().listGroupIds(), loop.getNanoTime());
+    reconciler = new ReplicaReconciler(config.name(), transport, tracker);
+  }
+
+  /** Returns the number of shard replicas that share this node's budgets, or 1. Thread-safe. */
+  public int getHostedShardCount() {
+    return hostedShardCount;
   }
 
   /** Returns whether this node, or one that it may have copied, has lost entries. Thread-safe. */
@@ -165,6 +174,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
       ReplicaSupervisor supervisor =
           new ReplicaSupervisor(context, host, directory, fatalErrorHandler);
       supervisors.put(host.getGroupId(), supervisor);
+      hadReplicaAtStart = supervisors.values().stream().anyMatch(ReplicaSupervisor::isAssigned);
       ReplicaMetrics.registerMetrics(meterRegistry, supervisor, transport);
     }
   }
@@ -247,7 +257,8 @@ public final class NodeCoordinator implements PeerTransport.Handler {
         directory.isDataLossAccepted(),
         incarnations.getLocalNumber(),
         incarnations.listIncarnations(transport::findStatus),
-        directory.getDirectoryId());
+        directory.getDirectoryId(),
+        transport.listRoundTrips());
   }
 
   @Override
@@ -258,6 +269,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
     if (stopIfReplaced(status) || isReplaced(status)) {
       return false;
     }
+    tracker.addMissingConfigurations(status);
     Map<String, Long> previousNumbers = incarnations.getLatestNumbers();
     incarnations.mergeStatus(status, loop.getNanoTime());
     if (!incarnations.isSuperseded() || suspendReplicas()) {
@@ -317,9 +329,10 @@ public final class NodeCoordinator implements PeerTransport.Handler {
   }
 
   private List<List<String>> listReplicaNames() {
-    ReplicaPlacement placement =
-        new ReplicaPlacement(directory.getShardMap().listGroupIds(), membership.listMembers());
-    return directory.getShardMap().listGroupIds().stream().map(placement::getReplicaNames).toList();
+    List<Integer> groupIds = directory.getShardMap().listGroupIds();
+    tracker.updatePlacement(
+        groupIds, membership.listMembers(), transport.listStatuses(), loop.getNanoTime());
+    return groupIds.stream().map(reconciler::getTargetNames).toList();
   }
 
   /** Starts closing every replica, and returns whether all are closed. */
@@ -406,28 +419,37 @@ public final class NodeCoordinator implements PeerTransport.Handler {
       suspendReplicas();
       announceAddresses(reportedAddress, peerAddresses);
     } else if (membershipWriter.hasJoined()) {
-      updatePlacement();
-      reconciler.updateOutages(placedMembers);
+      updatePlacement(status);
       announceAddresses(config.getAddress(), peerAddresses);
       supervisors
           .values()
           .forEach(
               supervisor -> reconciler.maintainReplica(supervisor, status, peerAddresses.keySet()));
       boolean wasReady = isReady;
-      isReady =
-          !membership.isRemoved(config.name())
-              && supervisors.values().stream()
-                  .allMatch(
-                      supervisor ->
-                          !supervisor.isAssigned()
-                              || status.hasReadyReplica(supervisor.getGroupId()));
+      isReady = checkReadiness(status);
       if (isReady && !wasReady) {
         context.blockingExecutor().execute(this::markCorruptCopiesRecovered);
       }
     }
     reconciler.updateDrainState(status.replicas());
     transport.maintainConnections(peerAddresses);
-    loop.schedule(MAINTENANCE_INTERVAL_NANOS, this::runMaintenance);
+    // At a fixed interval, the statuses could all meet a throttled peer while it runs.
+    loop.schedule(
+        ThreadLocalRandom.current()
+            .nextLong(MAINTENANCE_INTERVAL_NANOS * 4 / 5, MAINTENANCE_INTERVAL_NANOS * 6 / 5),
+        this::runMaintenance);
+  }
+
+  private boolean checkReadiness(NodeStatus status) {
+    // Only the groups' configurations tell a new node which replicas it lacks.
+    boolean knowsItsReplicas =
+        hadReplicaAtStart || supervisors.keySet().stream().allMatch(tracker::hasConfiguration);
+    return knowsItsReplicas
+        && !membership.isRemoved(config.name())
+        && supervisors.values().stream()
+            .allMatch(
+                supervisor ->
+                    !supervisor.isAssigned() || status.hasReadyReplica(supervisor.getGroupId()));
   }
 
   /** Returns whether every group has had the time to log an accepted data loss. */
@@ -449,12 +471,26 @@ public final class NodeCoordinator implements PeerTransport.Handler {
     }
   }
 
-  private void updatePlacement() {
+  private void updatePlacement(NodeStatus localStatus) {
     List<StoreMember> members = membership.listMembers();
+    tracker.updatePlacement(
+        directory.getShardMap().listGroupIds(),
+        members,
+        Stream.concat(Stream.of(localStatus), transport.listStatuses().stream()).toList(),
+        loop.getNanoTime());
+    supervisors.values().forEach(reconciler::assignTargetReplica);
+    hostedShardCount =
+        (int)
+            Math.max(
+                1,
+                supervisors.values().stream()
+                    .filter(
+                        supervisor ->
+                            supervisor.isAssigned()
+                                && supervisor.getGroupId() != Frame.CONTROL_GROUP_ID)
+                    .count());
     if (!members.equals(placedMembers)) {
       placedMembers = members;
-      reconciler.setPlacement(
-          new ReplicaPlacement(directory.getShardMap().listGroupIds(), members));
       if (membership.isRemoved(config.name())) {
         LOGGER.warn(
             "Store node {} was removed from the cluster and gives up its replicas; its name cannot be used again",

@@ -1,12 +1,10 @@
 package dev.leasehold.store.node;
 
 import dev.leasehold.protocol.shard.Frame;
-import dev.leasehold.store.peer.DiskStatus;
 import dev.leasehold.store.peer.GroupConfiguration;
 import dev.leasehold.store.peer.PeerMessage.NodeStatus;
 import dev.leasehold.store.peer.PeerTransport;
 import dev.leasehold.store.peer.ReplicaStatus;
-import dev.leasehold.store.peer.StoreMember;
 import dev.leasehold.store.replication.Replica;
 import dev.leasehold.store.replication.ReplicaLeadership;
 import dev.leasehold.transport.netty.NettyEventLoop;
@@ -47,41 +45,32 @@ final class ReplicaReconciler {
   /** The control group moves first, which interrupts no turn and may spare the shards a move. */
   private static final int CONTROL_CONFIRMATION_ROUNDS = 3;
 
-  /** A node that has been down this long is not just restarting. */
-  private static final long LOST_NODE_NANOS = TimeUnit.SECONDS.toNanos(20);
-
   private final String nodeName;
   private final PeerTransport transport;
   private final NettyEventLoop loop;
+  private final PlacementTracker tracker;
   private final Map<Integer, TransferAttempt> lastTransfers = new HashMap<>();
 
   /** For each group with a reason for a transfer, the rounds until that is confirmed. */
   private final Map<Integer, Integer> remainingRounds = new HashMap<>();
 
-  /** The time at which each peer that is down was first missed. */
-  private final Map<String, Long> outageStartNanos = new HashMap<>();
-
   private long refuseLeadershipUntilNanos = System.nanoTime();
   private long handedOverSinceNanos = System.nanoTime();
-  private ReplicaPlacement placement;
+
   private volatile boolean isDraining;
   private volatile boolean isDrained;
 
   private record TransferAttempt(long term, long startNanos) {}
 
-  ReplicaReconciler(String nodeName, PeerTransport transport, ReplicaPlacement placement) {
+  ReplicaReconciler(String nodeName, PeerTransport transport, PlacementTracker tracker) {
     this.nodeName = nodeName;
     this.transport = transport;
-    this.placement = placement;
+    this.tracker = tracker;
     loop = transport.getLoop();
   }
 
-  ReplicaPlacement getPlacement() {
-    return placement;
-  }
-
-  void setPlacement(ReplicaPlacement newPlacement) {
-    placement = newPlacement;
+  List<String> getTargetNames(int groupId) {
+    return tracker.getPlacement().getReplicaNames(groupId);
   }
 
   /** Thread-safe. */
@@ -98,37 +87,36 @@ final class ReplicaReconciler {
     return !isDraining && loop.getNanoTime() - refuseLeadershipUntilNanos >= 0;
   }
 
-  void updateOutages(List<StoreMember> members) {
-    for (StoreMember member : members) {
-      if (member.name().equals(nodeName) || transport.findStatus(member.name()) != null) {
-        outageStartNanos.remove(member.name());
-      } else {
-        outageStartNanos.putIfAbsent(member.name(), loop.getNanoTime());
-      }
+  /** A group that no member has gets empty replicas, whose recovery reports the loss. */
+  void assignTargetReplica(ReplicaSupervisor supervisor) {
+    int groupId = supervisor.getGroupId();
+    if (getTargetNames(groupId).contains(nodeName)
+        && (tracker.hasConfiguration(groupId)
+            || tracker.haveAllMembersReported(loop.getNanoTime()))) {
+      supervisor.assignReplica();
     }
   }
 
   void maintainReplica(ReplicaSupervisor supervisor, NodeStatus localNode, Set<String> peerNames) {
     int groupId = supervisor.getGroupId();
-    boolean isTarget = placement.getReplicaNames(groupId).contains(nodeName);
-    if (isTarget) {
-      supervisor.assignReplica();
-    }
+    boolean isTarget = getTargetNames(groupId).contains(nodeName);
     supervisor.runMaintenance(peerNames);
     Replica replica = supervisor.getReplica();
     ReplicaStatus status = localNode.findReplica(groupId);
     if (replica == null || status == null) {
       return;
     }
+    List<NodeStatus> nodes = listNodes(localNode);
     LeaderPolicy policy =
         new LeaderPolicy(
             groupId,
-            listNodes(localNode).stream()
+            nodes.stream()
                 .filter(
                     node ->
                         node.findReplica(groupId) != null
                             && status.configuration().voters().contains(node.getReplicaId()))
-                .toList());
+                .toList(),
+            nodes);
     replica.getLeadership().setCandidateRanking(policy.rankNodes());
     if (status.isLeader()) {
       rebalanceGroup(replica.getLeadership(), localNode, status, policy);
@@ -168,9 +156,7 @@ final class ReplicaReconciler {
     List<NodeStatus> remainingPeers =
         transport.listStatuses().stream()
             .filter(
-                peer ->
-                    peer.acceptsLeadership()
-                        && placement.getReplicaNames(groupId).contains(peer.name()))
+                peer -> peer.acceptsLeadership() && getTargetNames(groupId).contains(peer.name()))
             .toList();
     return remainingPeers.isEmpty()
         || (!local.isLeader()
@@ -210,6 +196,9 @@ final class ReplicaReconciler {
             groupId,
             transfer.successorName(),
             transfer.reason().description);
+        if (transfer.reason() == LeaderPolicy.Reason.SPEED) {
+          leader.declineLeadership();
+        }
         startTransfer(leader, status, transfer.successorName());
         if (transfer.reason() == LeaderPolicy.Reason.BALANCE) {
           // The other shards' decisions did not count this transfer.
@@ -243,27 +232,13 @@ final class ReplicaReconciler {
             .toList();
     return new ConfigurationPlanner(
         localNode.getReplicaId(),
-        placement.chooseTargetNames(
-            groupId,
-            status.configuration().listVoterNames(),
-            name -> name.equals(nodeName) || transport.findStatus(name) != null,
-            name -> hasSpace(name, groupId)),
+        getTargetNames(groupId),
         nodes.stream().collect(Collectors.toMap(NodeStatus::name, NodeStatus::getReplicaId)),
         nodes.stream()
             .filter(node -> node.hasCurrentReplica(groupId))
             .map(NodeStatus::getReplicaId)
             .collect(Collectors.toSet()),
-        outageStartNanos.entrySet().stream()
-            .filter(outage -> loop.getNanoTime() - outage.getValue() > LOST_NODE_NANOS)
-            .map(Map.Entry::getKey)
-            .collect(Collectors.toSet()));
-  }
-
-  /** Returns false for a peer that needs a copy of the group and is low on disk space. */
-  private boolean hasSpace(String name, int groupId) {
-    NodeStatus peer = transport.findStatus(name);
-    DiskStatus disk = peer == null || peer.hasCurrentReplica(groupId) ? null : peer.disk();
-    return disk == null || !disk.isLow();
+        tracker.listLostNames(loop.getNanoTime()));
   }
 
   /** The random extra rounds keep two leaders from repeatedly moving at the same time. */

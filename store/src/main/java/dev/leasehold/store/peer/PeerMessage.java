@@ -45,7 +45,8 @@ public sealed interface PeerMessage {
       @Added boolean isDataLossAccepted,
       @Added long incarnation,
       @Added List<Incarnation> incarnations,
-      @Added long directoryId)
+      @Added long directoryId,
+      @Added List<RoundTrip> roundTrips)
       implements PeerMessage {
     /** Creates a status of a node's first incarnation that says nothing about the disk. */
     public NodeStatus(
@@ -76,7 +77,8 @@ public sealed interface PeerMessage {
           false,
           1,
           List.of(),
-          0);
+          0,
+          List.of());
     }
 
     public ReplicaId getReplicaId() {

@@ -50,7 +50,7 @@ public final class PeerTransport {
   /** The connections on which a status has been accepted. */
   private final Set<PeerConnection> acceptedConnections = new HashSet<>();
 
-  private final Set<Connection> openConnections = new HashSet<>();
+  private final Set<PeerConnection> openConnections = new HashSet<>();
 
   /** Kept while a peer is down, so that its clock still outvotes a wrong one. */
   private final Map<String, ClockReading> clockReadings = new ConcurrentHashMap<>();
@@ -173,6 +173,20 @@ public final class PeerTransport {
     return peer != null && loop.getNanoTime() - peer.lastFrameNanos < REACHABILITY_TIMEOUT_NANOS;
   }
 
+  public List<RoundTrip> listRoundTrips() {
+    return outboundConnections.entrySet().stream()
+        .filter(
+            entry ->
+                entry.getKey().trafficClass() == TrafficClass.CONTROL
+                    && entry.getValue().acceptedName != null)
+        .map(
+            entry ->
+                new RoundTrip(
+                    entry.getKey().peerName(),
+                    entry.getValue().roundTrips.getUpperQuartileMicros()))
+        .toList();
+  }
+
   /**
    * Connects to the peers in {@code addressesByName}, sends them the local status, and expires
    * requests.
@@ -195,7 +209,7 @@ public final class PeerTransport {
           if (peer.connection != null) {
             peer.expireRequests();
             if (route.trafficClass() == TrafficClass.CONTROL) {
-              peer.connection.send(status);
+              peer.sendStatus(status);
             }
           }
         });
@@ -204,7 +218,7 @@ public final class PeerTransport {
   /** Sends the local status on every connection, ahead of all later requests and responses. */
   public void broadcastStatus() {
     byte[] status = PeerMessage.CODEC.encode(handler.getLocalStatus());
-    List.copyOf(openConnections).forEach(connection -> connection.send(status));
+    List.copyOf(openConnections).forEach(peer -> peer.sendStatus(status));
   }
 
   /**
@@ -241,6 +255,7 @@ public final class PeerTransport {
     private final @Nullable String expectedName;
 
     private final Map<Long, PendingRequest> requests = new LinkedHashMap<>();
+    private final RoundTripWindow roundTrips = new RoundTripWindow();
     private @Nullable Connection connection;
     private @Nullable String acceptedName;
     private @Nullable NodeStatus localIdentity;
@@ -255,9 +270,9 @@ public final class PeerTransport {
     @Override
     public void onOpened(Connection connection) {
       this.connection = connection;
-      openConnections.add(connection);
+      openConnections.add(this);
       localIdentity = handler.getLocalStatus();
-      connection.send(PeerMessage.CODEC.encode(localIdentity));
+      sendStatus(PeerMessage.CODEC.encode(localIdentity));
     }
 
     @Override
@@ -269,7 +284,8 @@ public final class PeerTransport {
         switch (PeerMessage.CODEC.read(input)) {
           case NodeStatus status -> receiveStatus(status);
           case PeerMessage _ when !connectsLatestIncarnations() -> source.close();
-          case PeerMessage.StatusAcknowledgement _ -> {}
+          case PeerMessage.StatusAcknowledgement _ ->
+              roundTrips.recordAcknowledgement(loop.getNanoTime());
           case PeerMessage.Request _ when acceptedName == null -> source.close();
           case PeerMessage.Request request ->
               handler.handleRequest(
@@ -294,6 +310,13 @@ public final class PeerTransport {
             "Closing the connection with store node {}: {}", acceptedName, error.getMessage());
         source.close();
       }
+    }
+
+    private void sendStatus(byte[] status) {
+      if (expectedName != null) {
+        roundTrips.recordStatus(loop.getNanoTime());
+      }
+      requireNonNull(connection).send(status);
     }
 
     private boolean connectsLatestIncarnations() {
@@ -327,7 +350,7 @@ public final class PeerTransport {
 
     @Override
     public void onClosed() {
-      openConnections.remove(connection);
+      openConnections.remove(this);
       acceptedConnections.remove(this);
       outboundConnections.values().remove(this);
       statuses.values().removeIf(received -> received.source().equals(this));

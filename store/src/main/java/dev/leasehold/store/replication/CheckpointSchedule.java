@@ -2,6 +2,7 @@ package dev.leasehold.store.replication;
 
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
  * Decides when a replica writes a checkpoint, and whether it also becomes a snapshot that truncates
@@ -24,7 +25,7 @@ final class CheckpointSchedule {
     URGENT
   }
 
-  private final long checkpointLogBytes;
+  private final LongSupplier checkpointLogBytes;
   private long checkpointBytes;
   private long snapshotBytes;
   private long checkpointNanos;
@@ -38,7 +39,7 @@ final class CheckpointSchedule {
     SNAPSHOT
   }
 
-  CheckpointSchedule(long checkpointLogBytes, long nowNanos) {
+  CheckpointSchedule(LongSupplier checkpointLogBytes, long nowNanos) {
     this.checkpointLogBytes = checkpointLogBytes;
     startInterval(0, nowNanos);
   }
@@ -61,7 +62,7 @@ final class CheckpointSchedule {
 
   /** Returns whether a whole interval of log has followed the start of the latest checkpoint. */
   boolean isOverdue(long appliedBytes) {
-    return appliedBytes - checkpointBytes >= checkpointLogBytes;
+    return appliedBytes - checkpointBytes >= checkpointLogBytes.getAsLong();
   }
 
   /** Returns the action that is due, and assumes that the caller takes it. */
@@ -70,10 +71,11 @@ final class CheckpointSchedule {
     long intervalNanos = newBytes >= BUSY_LOG_BYTES ? BUSY_INTERVAL_NANOS : IDLE_INTERVAL_NANOS;
     boolean isWithheld =
         truncation == Truncation.HARMS_PEER
-            && (appliedBytes - snapshotBytes) / MAX_RETAINED_INTERVALS < checkpointLogBytes;
+            && (appliedBytes - snapshotBytes) / MAX_RETAINED_INTERVALS
+                < checkpointLogBytes.getAsLong();
     boolean wasWithheld = checkpointBytes > snapshotBytes;
     boolean hasIntervalEnded =
-        newBytes >= checkpointLogBytes * intervalFraction
+        newBytes >= checkpointLogBytes.getAsLong() * intervalFraction
             || (newBytes > 0 && nowNanos - checkpointNanos >= intervalNanos * intervalFraction)
             || (truncation == Truncation.URGENT && newBytes >= BUSY_LOG_BYTES);
     if (!hasIntervalEnded && (isWithheld || !wasWithheld)) {

@@ -48,6 +48,7 @@ final class RaftEndpoint {
   private final AppendRegulator regulator;
   private final Runnable snapshotFailureListener;
   private final LogRetention retention;
+  private final SnapshotChunkRequester chunkRequester;
 
   RaftEndpoint(
       int groupId,
@@ -65,6 +66,7 @@ final class RaftEndpoint {
     this.elections = elections;
     this.regulator = regulator;
     this.retention = retention;
+    chunkRequester = new SnapshotChunkRequester(groupId, context, files.getCopyDirectory());
     this.snapshotFailureListener = snapshotFailureListener;
   }
 
@@ -80,6 +82,7 @@ final class RaftEndpoint {
         transport.sendRequest(peerName, groupId, request, blockingCallback);
       }
       case InstallSnapshotRequest install -> sendSnapshot(peerName, install, blockingCallback);
+      case GetFileRequest chunk -> chunkRequester.requestChunk(peerName, chunk, blockingCallback);
       // A deposed leader must not have its successor confirm a read.
       case ReadIndexRequest _ ->
           callback.accept(

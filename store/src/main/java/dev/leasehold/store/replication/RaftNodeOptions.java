@@ -7,6 +7,7 @@ import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
+import com.alipay.sofa.jraft.storage.SnapshotStorage;
 import com.alipay.sofa.jraft.util.concurrent.DefaultFixedThreadsExecutorGroup;
 import com.alipay.sofa.jraft.util.concurrent.DefaultSingleThreadExecutor;
 import com.alipay.sofa.jraft.util.concurrent.SingleThreadExecutor;
@@ -39,6 +40,7 @@ final class RaftNodeOptions extends NodeOptions {
     setInitialConf(PeerIds.toConfiguration(voters, List.of()));
     setSnapshotUri(files.getSnapshotDirectory().toString());
     setSnapshotIntervalSecs(0);
+    setFilterBeforeCopyRemote(true);
     setServiceFactory(
         new DefaultJRaftServiceFactory() {
           @Override
@@ -49,6 +51,11 @@ final class RaftNodeOptions extends NodeOptions {
           @Override
           public RaftMetaStorage createRaftMetaStorage(String uri, RaftOptions options) {
             return files.votes;
+          }
+
+          @Override
+          public SnapshotStorage createSnapshotStorage(NodeOptions options) {
+            return new ResumableSnapshotStorage(files, options.getRaftOptions());
           }
         });
     setSharedTimerPool(true);

@@ -127,9 +127,11 @@ public final class Replica implements AutoCloseable {
         new ReplicaLeadership(
             context, host, node, executor, files, checkpointer, this::getEndpoint);
     stateMachine =
-        new RaftStateMachine(executor, leadership, host, files, checkpointer, context.heapBytes());
+        new RaftStateMachine(
+            executor, leadership, host, files, checkpointer, context.heapBytes().getAsLong());
     elections = new Elections(groupId, context, node, leadership::getCandidateRanking);
-    regulator = new AppendRegulator(node, files, stateMachine, executor, context.heapBytes());
+    regulator =
+        new AppendRegulator(node, files, stateMachine, executor, context.heapBytes().getAsLong());
     retention = new LogRetention(groupId);
     endpoint =
         new RaftEndpoint(

@@ -27,12 +27,13 @@ public record ReplicaContext(
     PeerTransport transport,
     DatabaseOptions databaseOptions,
     Executor blockingExecutor,
-    long checkpointLogBytes,
+    LongSupplier checkpointLogBytes,
     LongSupplier freeDiskBytes,
-    long heapBytes,
+    LongSupplier heapBytes,
     Supplier<List<StoreMember>> members,
     LongSupplier directoryId,
-    BooleanSupplier areIncarnationsSaved) {
+    BooleanSupplier areIncarnationsSaved,
+    SnapshotCopyPacer copyPacer) {
 
   ReplicaId getLocalId() {
     return new ReplicaId(nodeName, directoryId.getAsLong());

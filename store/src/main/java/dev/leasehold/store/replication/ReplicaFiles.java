@@ -142,6 +142,11 @@ public final class ReplicaFiles implements AutoCloseable {
     return directory.resolve(SNAPSHOT_DIRECTORY);
   }
 
+  /** Returns the directory of a snapshot that is being copied or written; JRaft's default. */
+  Path getCopyDirectory() {
+    return getSnapshotDirectory().resolve("temp");
+  }
+
   /** Creates a working copy of the snapshot. */
   GroupDatabase openDatabase(SnapshotReader reader) throws IOException {
     return openDatabase(Path.of(reader.getPath()), reader.load());

@@ -31,6 +31,7 @@ import org.slf4j.LoggerFactory;
 public final class ReplicaLeadership {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaLeadership.class);
   private static final long RESIGNATION_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final long MAX_RESIGNATION_NANOS = TimeUnit.MINUTES.toNanos(16);
   private static final long CATCH_UP_CHECK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** Commands and peers poll for a leader that has no change in progress. */
@@ -56,6 +57,7 @@ public final class ReplicaLeadership {
   private volatile long nextChangeNanos = System.nanoTime();
   private volatile List<String> candidateRanking = List.of();
   private volatile long resignedUntilNanos = System.nanoTime();
+  private volatile long declinedNanos;
 
   // Written on the group's loop.
   private volatile @Nullable LeaderLog leaderLog;
@@ -106,6 +108,19 @@ public final class ReplicaLeadership {
   public void resignLeadership() {
     resignedUntilNanos = System.nanoTime() + RESIGNATION_NANOS;
     transferToAny(name -> !hasPeerResigned(name));
+  }
+
+  /**
+   * Keeps leadership from returning for 30 s, or for twice as long as the last time if it has
+   * returned promptly. A load that slows down every leader therefore causes ever fewer transfers.
+   */
+  public void declineLeadership() {
+    long nowNanos = System.nanoTime();
+    declinedNanos =
+        nowNanos - resignedUntilNanos < declinedNanos
+            ? Math.min(2 * declinedNanos, MAX_RESIGNATION_NANOS)
+            : RESIGNATION_NANOS;
+    resignedUntilNanos = nowNanos + declinedNanos;
   }
 
   /** Returns the other voters that can take over now. Call it on a leader only. */

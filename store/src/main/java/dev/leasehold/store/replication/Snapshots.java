@@ -2,6 +2,7 @@ package dev.leasehold.store.replication;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.alipay.sofa.jraft.entity.LocalFileMetaOutter.LocalFileMeta;
 import com.alipay.sofa.jraft.entity.LocalStorageOutter.LocalSnapshotPbMeta;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.option.RaftOptions;
@@ -15,13 +16,16 @@ import dev.leasehold.store.storage.DatabaseOptions;
 import dev.leasehold.store.storage.DurableFiles;
 import dev.leasehold.store.storage.GroupDatabase;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +37,27 @@ import org.jspecify.annotations.Nullable;
 final class Snapshots {
   private static final byte[] METADATA_KEY = {0};
 
+  /** Includes a table's properties, which have the random ID of the session that wrote it. */
+  private static final int FINGERPRINT_BYTES = 16 << 10;
+
   private Snapshots() {}
+
+  /**
+   * Returns metadata with which JRaft recognizes a table file that a replica already has. It is no
+   * checksum of the content, which the receiver of a snapshot verifies as a whole.
+   */
+  static LocalFileMeta describeFile(Path file) throws IOException {
+    if (!file.toString().endsWith(".sst")) {
+      return LocalFileMeta.getDefaultInstance();
+    }
+    long size = Files.size(file);
+    try (InputStream input = Files.newInputStream(file)) {
+      input.skipNBytes(Math.max(0, size - FINGERPRINT_BYTES));
+      return LocalFileMeta.newBuilder()
+          .setChecksum(size + "-" + UUID.nameUUIDFromBytes(input.readAllBytes()))
+          .build();
+    }
+  }
 
   static void saveSnapshot(GroupDatabase database, SnapshotMeta metadata, SnapshotWriter writer)
       throws IOException {
@@ -43,8 +67,8 @@ final class Snapshots {
     database.exportSnapshot(exportDirectory);
     for (Path file : DurableFiles.listDirectory(exportDirectory)) {
       if (Files.size(file) > 0) {
+        writer.addFile(file.getFileName().toString(), describeFile(file));
         Files.move(file, directory.resolve(file.getFileName()));
-        writer.addFile(file.getFileName().toString());
       }
     }
     DurableFiles.deleteRecursively(exportDirectory);
@@ -97,16 +121,28 @@ final class Snapshots {
             .putInt(content.length - headerBytes)
             .array();
     try {
-      if (!Arrays.equals(Arrays.copyOf(content, headerBytes), expectedHeader)
-          || !LocalSnapshotPbMeta.parser()
-              .parseFrom(content, headerBytes, content.length - headerBytes)
-              .getFilesList()
-              .stream()
+      List<LocalSnapshotPbMeta.File> files =
+          Arrays.equals(Arrays.copyOf(content, headerBytes), expectedHeader)
+              ? LocalSnapshotPbMeta.parser()
+                  .parseFrom(content, headerBytes, content.length - headerBytes)
+                  .getFilesList()
+              : null;
+      if (files == null
+          || !files.stream()
               .map(LocalSnapshotPbMeta.File::getName)
               .collect(Collectors.toSet())
               .equals(fileNames)) {
         throw new CorruptDataException(
             file + " is missing, damaged or does not list the files beside it");
+      }
+      for (LocalSnapshotPbMeta.File listed : files) {
+        // Snapshots before format 5 describe no file.
+        if (!listed.getMeta().equals(LocalFileMeta.getDefaultInstance())
+            && !listed
+                .getMeta()
+                .equals(describeFile(snapshotDirectory.resolve(listed.getName())))) {
+          throw new CorruptDataException(file + " does not match " + listed.getName());
+        }
       }
     } catch (InvalidProtocolBufferException error) {
       throw new CorruptDataException(file + " is damaged", error);

@@ -74,7 +74,7 @@ class FailedLinksTest {
     List<NodeStatus> successors =
         nodes.stream().filter(node -> !node.name().equals(leaderStatus.name())).toList();
     LeaderPolicy.Transfer transfer =
-        new LeaderPolicy(groupId, nodes).chooseTransfer(leaderStatus, successors);
+        new LeaderPolicy(groupId, nodes, nodes).chooseTransfer(leaderStatus, successors);
     if (transfer != null) {
       leaders.put(groupId, STORE_NAMES.indexOf(transfer.successorName()));
     }

@@ -34,7 +34,8 @@ class IncarnationsTest {
             false,
             1,
             List.of(predecessor),
-            0),
+            0,
+            List.of()),
         nowNanos);
     incarnations.claimName(
         nowNanos,

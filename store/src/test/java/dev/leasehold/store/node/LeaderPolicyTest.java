@@ -8,7 +8,9 @@ import dev.leasehold.protocol.shard.LinkMessage;
 import dev.leasehold.store.peer.GroupConfiguration;
 import dev.leasehold.store.peer.PeerMessage.NodeStatus;
 import dev.leasehold.store.peer.Reachability;
+import dev.leasehold.store.peer.ReplicaId;
 import dev.leasehold.store.peer.ReplicaStatus;
+import dev.leasehold.store.peer.RoundTrip;
 import dev.leasehold.store.peer.StoreMember;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -18,7 +20,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class LeaderPolicyTest {
   private static NodeStatus createNode(
@@ -49,6 +50,75 @@ class LeaderPolicyTest {
         reachability,
         List.of(),
         replicas);
+  }
+
+  private static LeaderPolicy createPolicy(List<NodeStatus> nodes) {
+    return new LeaderPolicy(0, nodes, nodes);
+  }
+
+  /** Each argument has the round trips, in ms, that one node measures to a, b and c. a leads. */
+  @ParameterizedTest
+  @CsvSource({
+    "0 600 600, 600   0   1, 600   1   0, b",
+    "0   1   1,  55   0   1,  55   1   0, b",
+    "0  15  15,  15   0   1,  15   1   0,",
+    "0 600   1, 600   0   1,   1   1   0,",
+    "0   1 600,   1   0 600, 600 600   0,",
+    "0 600 600, 600   0 300, 600 300   0,"
+  })
+  void transfersFromLeaderThatIsFarSlowerThanItsPeers(
+      String fromA, String fromB, String fromC, String expectedName) {
+    List<NodeStatus> nodes =
+        List.of(
+            createTimedNode("a", 1, fromA),
+            createTimedNode("b", 1, fromB),
+            createTimedNode("c", 1, fromC));
+    assertThat(createPolicy(nodes).chooseTransfer(nodes.getFirst(), nodes.subList(1, 3)))
+        .isEqualTo(
+            expectedName == null
+                ? null
+                : new LeaderPolicy.Transfer(expectedName, LeaderPolicy.Reason.SPEED));
+  }
+
+  @Test
+  void doesNotBalanceTowardSlowNode() {
+    List<NodeStatus> nodes =
+        List.of(
+            createTimedNode("a", 2, "0 1 600"),
+            createTimedNode("b", 2, "1 0 600"),
+            createTimedNode("c", 0, "600 600 0"));
+    assertThat(createPolicy(nodes).chooseTransfer(nodes.getFirst(), nodes.subList(1, 3))).isNull();
+  }
+
+  private static NodeStatus createTimedNode(
+      String name, int ledShardCount, String roundTripMillis) {
+    NodeStatus node = createNode(name, new Reachability(1, 1, 2, 4), ledShardCount, 0);
+    String[] values = roundTripMillis.split(" +", -1);
+    List<RoundTrip> roundTrips =
+        IntStream.range(0, 3)
+            .mapToObj(
+                index ->
+                    new RoundTrip(
+                        Character.toString('a' + index), 1000 * Long.parseLong(values[index])))
+            .toList();
+    return new NodeStatus(
+        "test",
+        node.shardMap(),
+        name,
+        "",
+        true,
+        false,
+        true,
+        0,
+        node.reachability(),
+        List.of(),
+        node.replicas(),
+        null,
+        false,
+        1,
+        List.of(),
+        0,
+        roundTrips);
   }
 
   @Test
@@ -93,7 +163,7 @@ class LeaderPolicyTest {
     NodeStatus leader = createNode("a", new Reachability(50, 0, 2, 4), 1, 0);
     NodeStatus peer = createNode("b", new Reachability(50, 50, 2, 4), 1, 0);
 
-    assertThat(new LeaderPolicy(0, List.of(leader, peer)).chooseTransfer(leader, List.of(peer)))
+    assertThat(createPolicy(List.of(leader, peer)).chooseTransfer(leader, List.of(peer)))
         .isEqualTo(new LeaderPolicy.Transfer("b", LeaderPolicy.Reason.WORKERS));
   }
 
@@ -130,14 +200,14 @@ class LeaderPolicyTest {
             ledShardCount,
             lagMillis);
 
-    assertThat(new LeaderPolicy(0, List.of(leader, peer)).chooseTransfer(leader, List.of(peer)))
+    assertThat(createPolicy(List.of(leader, peer)).chooseTransfer(leader, List.of(peer)))
         .isEqualTo(expectedReason == null ? null : new LeaderPolicy.Transfer("a", expectedReason));
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {3, 4, 5, 6, 12})
-  void spreadsLeadersOverNodes(int nodeCount) {
-    List<Integer> groupIds = IntStream.range(0, 24).boxed().toList();
+  @CsvSource({"3, 24", "4, 24", "5, 24", "6, 24", "12, 24", "9, 9", "11, 11", "16, 32", "23, 23"})
+  void spreadsLeadersOverNodes(int nodeCount, int shardCount) {
+    List<Integer> groupIds = IntStream.range(0, shardCount).boxed().toList();
     List<String> names = IntStream.range(0, nodeCount).mapToObj(index -> "n" + index).toList();
     ReplicaPlacement placement =
         new ReplicaPlacement(
@@ -149,7 +219,7 @@ class LeaderPolicyTest {
         name ->
             new NodeStatus(
                 "test",
-                ShardMap.createUniform(24, false),
+                ShardMap.createUniform(shardCount, false),
                 name,
                 "",
                 true,
@@ -169,24 +239,32 @@ class LeaderPolicyTest {
                                 0,
                                 false,
                                 1,
-                                GroupConfiguration.EMPTY,
+                                new GroupConfiguration(
+                                    placement.getReplicaNames(id).stream()
+                                        .map(ReplicaId::parse)
+                                        .toList(),
+                                    List.of()),
                                 false))
                     .toList());
 
+    int lastTransferRound = 0;
     for (int round = 0; round < 24; round++) {
       for (int id : groupIds) {
         List<NodeStatus> nodes = placement.getReplicaNames(id).stream().map(getStatus).toList();
         LeaderPolicy.Transfer transfer =
-            new LeaderPolicy(id, nodes).chooseTransfer(getStatus.apply(leaders.get(id)), nodes);
+            new LeaderPolicy(id, nodes, names.stream().map(getStatus).toList())
+                .chooseTransfer(getStatus.apply(leaders.get(id)), nodes);
         if (transfer != null) {
           leaders.set(id, transfer.successorName());
+          lastTransferRound = round;
         }
       }
     }
 
+    assertThat(lastTransferRound).isLessThan(12);
     for (String name : names) {
       assertThat(Collections.frequency(leaders, name))
-          .isBetween(24 / nodeCount - 1, 24 / nodeCount + 2);
+          .isBetween(shardCount / nodeCount, Math.ceilDiv(shardCount, nodeCount));
     }
   }
 }

@@ -45,7 +45,8 @@ class SupersededPeerTest {
               false,
               incarnation,
               List.of(),
-              0);
+              0,
+              List.of());
     }
 
     @Override

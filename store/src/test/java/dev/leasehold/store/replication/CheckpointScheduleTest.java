@@ -12,7 +12,7 @@ class CheckpointScheduleTest {
   @ParameterizedTest
   @CsvSource({"ALLOWED, 1", "URGENT, 1", "HARMS_PEER, 11"})
   void keepsBoundedLogForPeerThatIsBehind(Truncation truncation, int intervalCount) {
-    CheckpointSchedule schedule = new CheckpointSchedule(1000, 0);
+    CheckpointSchedule schedule = new CheckpointSchedule(() -> 1000, 0);
     for (int count = 1; count < intervalCount; count++) {
       assertThat(schedule.takeDueAction(count * 1000L, 0, truncation)).isEqualTo(Action.CHECKPOINT);
     }
@@ -22,7 +22,7 @@ class CheckpointScheduleTest {
 
   @Test
   void writesWithheldSnapshotOnceNoPeerNeedsLog() {
-    CheckpointSchedule schedule = new CheckpointSchedule(1000, 0);
+    CheckpointSchedule schedule = new CheckpointSchedule(() -> 1000, 0);
     assertThat(schedule.takeDueAction(1000, 0, Truncation.HARMS_PEER)).isEqualTo(Action.CHECKPOINT);
     assertThat(schedule.takeDueAction(1001, 0, Truncation.HARMS_PEER)).isEqualTo(Action.NONE);
     assertThat(schedule.takeDueAction(1002, 0, Truncation.ALLOWED)).isEqualTo(Action.SNAPSHOT);
@@ -32,7 +32,7 @@ class CheckpointScheduleTest {
   @ParameterizedTest
   @CsvSource({"320, 20", "20000, 6000"})
   void writesSnapshotWhileDiskHasRoomForIt(long diskMebibytes, long snapshotMebibytes) {
-    CheckpointSchedule schedule = new CheckpointSchedule(3L << 29, 0);
+    CheckpointSchedule schedule = new CheckpointSchedule(() -> 3L << 29, 0);
     long snapshotBytes = snapshotMebibytes << 20;
     long freeBytes = (diskMebibytes << 20) - snapshotBytes;
     long logBytes = 0;

@@ -40,12 +40,13 @@ class ElectionsTest {
               new PeerTransport(null, null, null),
               null,
               resources.getBlockingExecutor(),
-              0,
               () -> 0,
-              0,
+              () -> 0,
+              () -> 0,
               List::of,
               () -> 0,
-              () -> true);
+              () -> true,
+              new SnapshotCopyPacer());
       for (int groupId = 0; groupId < groupCount; groupId++) {
         Elections elections = new Elections(groupId, context, node, List::of);
         Timer timer =

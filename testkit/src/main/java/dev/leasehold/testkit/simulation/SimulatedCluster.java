@@ -578,6 +578,7 @@ public final class SimulatedCluster {
     server.setReplicaLocations(
         new LinkMessage.ReplicaLocations(listHostedShards(process.name), locations));
     for (int shardId : listHostedShards(process.name)) {
+      long heapBytes = options.shardHeapBytes().applyAsLong(random);
       ShardContext context =
           new ShardContext(
               shardId,
@@ -588,7 +589,7 @@ public final class SimulatedCluster {
                       5 * network.drawLatencyNanos(), () -> process.runOnReaderThread(task)),
               routerFactory,
               process.meters,
-              options.shardHeapBytes().applyAsLong(random),
+              () -> heapBytes,
               () -> isDiskSpaceLow || lowDiskShardIds.contains(shardId),
               () -> freeDiskBytes,
               () -> isDataLossAccepted,

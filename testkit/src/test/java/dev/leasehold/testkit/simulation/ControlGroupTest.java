@@ -563,7 +563,7 @@ class ControlGroupTest {
                                   process,
                                   routers,
                                   new SimpleMeterRegistry(),
-                                  1L << 31,
+                                  () -> 1L << 31,
                                   () -> false,
                                   () -> Long.MAX_VALUE,
                                   () -> false,

@@ -16,7 +16,7 @@ import java.util.function.Supplier;
  *
  * @param shardMap the map of a shard whose storage has none; afterwards the shard's own copy counts
  * @param backgroundExecutor runs bulk reads of storage
- * @param heapBytes this replica's share of the heap
+ * @param heapShare returns this replica's share of the heap, which follows the node's replica count
  * @param routerFactory creates an unstarted router on {@code loop}; each leader term uses one for
  *     its channels
  * @param freeDiskBytes returns the free space that this node and a majority of replicas have
@@ -32,9 +32,14 @@ public record ShardContext(
     Executor backgroundExecutor,
     Supplier<ClusterRouter> routerFactory,
     MeterRegistry meterRegistry,
-    long heapBytes,
+    LongSupplier heapShare,
     BooleanSupplier isDiskSpaceLow,
     LongSupplier freeDiskBytes,
     BooleanSupplier isDataLossAccepted,
     OutputBudget outputBudget,
-    InputBudget inputBudget) {}
+    InputBudget inputBudget) {
+
+  public long heapBytes() {
+    return heapShare.getAsLong();
+  }
+}

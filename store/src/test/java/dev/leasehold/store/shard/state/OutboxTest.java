@@ -62,7 +62,7 @@ class OutboxTest {
             Runnable::run,
             null,
             null,
-            1L << 30,
+            () -> 1L << 30,
             () -> false,
             () -> Long.MAX_VALUE,
             () -> false,

@@ -26,7 +26,7 @@ class UnsavedBudgetTest {
             Runnable::run,
             null,
             null,
-            HEAP_BYTES,
+            () -> HEAP_BYTES,
             () -> false,
             () -> Long.MAX_VALUE,
             () -> false,

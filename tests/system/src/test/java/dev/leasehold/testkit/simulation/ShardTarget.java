@@ -92,7 +92,7 @@ public final class ShardTarget implements FuzzTarget {
             replica.loop,
             () -> new ClusterRouter(replica.loop, (_, _, _) -> {}, List.of("unreachable:1")),
             new CompositeMeterRegistry(),
-            20_000,
+            () -> 20_000,
             () -> false,
             () -> Long.MAX_VALUE,
             () -> false,
