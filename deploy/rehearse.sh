@@ -82,9 +82,10 @@ rehearse_deployment() {
   systemd-analyze verify /opt/leasehold/deploy/systemd/*.service
   leasehold certificates credentials --host worker-1.example.com --host worker-2.example.com
   cluster_id=production stores=(store-{1,2,3})
-  bootstrap=true configure_hosts store-{1,2,3} worker-{1,2}
-  start_nodes store-{1,2,3} worker-{1,2}
-  sed -i /LEASEHOLD_BOOTSTRAP/d store-{1,2,3}/etc/environment
+  configure_hosts store-{1,2,3} worker-{1,2}
+  for name in store-{1,2,3} worker-{1,2}; do start_service "$name"; done
+  (exec_on_host store-1 leasehold cluster create)
+  wait_until_ready store-{1,2,3} worker-{1,2}
   cp worker-1/run/leasehold/admin.token .
   export LEASEHOLD_URL=https://worker-1.example.com:7400,https://worker-2.example.com:7400
   export LEASEHOLD_TOKEN_FILE=admin.token LEASEHOLD_CA_FILE=credentials/ca.pem

@@ -44,7 +44,6 @@ configure_hosts() {
       -e "s/^(LEASEHOLD_NAME=).*/\1$name/" -e "s/^(LEASEHOLD_STORES=).*/\1$addresses/" \
       -e "s/^(LEASEHOLD_CLUSTER_ID=).*/\1$cluster_id/" -e "s/=zone-1/=zone-${name#*-}/" -e "s|//worker-1|//$name|" \
       >"$name/etc/environment"
-    [[ -n ${bootstrap:-} ]] || sed -i /LEASEHOLD_BOOTSTRAP/d "$name/etc/environment"
     # All hosts share one machine's memory.
     echo "LEASEHOLD_JAVA_OPTIONS=-Xmx512m -XX:TieredStopAtLevel=1" >>"$name/etc/environment"
   done
@@ -85,8 +84,12 @@ start_service() {
 }
 
 start_nodes() {
-  local port
   for name; do start_service "$name"; done
+  wait_until_ready "$@"
+}
+
+wait_until_ready() {
+  local port
   for name; do
     [[ $name == store-* ]] && port=7501 || port=7400
     wait_until curl --silent --fail --output /dev/null --cacert credentials/ca.pem \

@@ -5,36 +5,18 @@ import dev.leasehold.transport.netty.NettyNetwork;
 import dev.leasehold.transport.netty.NodeCredentials;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that all nodes share. */
-public final class NodeOptions {
+public final class NodeOptions extends StoreConnectionOptions {
   @Option(
       names = "--name",
       required = true,
       paramLabel = "NAME",
       description = "Name of this node, unique in the cluster.")
   public String name = "";
-
-  @Option(
-      names = "--stores",
-      required = true,
-      split = ",",
-      paramLabel = "NAME=HOST:PORT",
-      description = "The store nodes.")
-  public Map<String, String> stores = new LinkedHashMap<>();
-
-  @Option(
-      names = "--credentials-dir",
-      required = true,
-      paramLabel = "DIR",
-      description = "Directory written by 'leasehold certificates'.")
-  Path credentialsDirectory = Path.of("");
 
   @Option(
       names = "--host",
@@ -49,24 +31,13 @@ public final class NodeOptions {
           "Failure domain. The replicas and the workers of a shard are spread over the zones.")
   public @Nullable String zone;
 
-  @Option(names = "--allow-plaintext", description = "Permit connections without TLS off loopback.")
-  boolean allowPlaintext;
-
-  @Option(
-      names = "--connect-via",
-      split = ",",
-      paramLabel = "HOST:PORT=HOST:PORT",
-      description = "Reach a store node through another address, such as a tunnel.")
-  Map<String, String> redirections = new LinkedHashMap<>();
-
-  NettyNetwork createNetwork() throws IOException {
+  @Override
+  public NettyNetwork createNetwork() throws IOException {
     if (!name.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,62}")) {
       throw new IllegalArgumentException(
           "--name (" + name + ") must have 1 to 63 letters, digits, '.', '_' or '-'");
     }
-    stores.values().forEach(NettyNetwork::parseAddress);
-    return new NettyNetwork(
-        NodeCredentials.load(credentialsDirectory), allowPlaintext, redirections);
+    return super.createNetwork();
   }
 
   /** Returns the context for HTTPS with the node certificate, or null if there is none. */

@@ -18,7 +18,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -26,7 +28,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * Rebuilds and removes store nodes of a running cluster. An interrupted operation is safe to
+ * Creates a cluster, and rebuilds and removes its store nodes. An interrupted operation is safe to
  * repeat. A refused one throws {@link IllegalArgumentException}.
  */
 public final class StoreMaintenance implements AutoCloseable {
@@ -49,6 +51,48 @@ public final class StoreMaintenance implements AutoCloseable {
     this.seedAddresses = new ArrayList<>(seedAddresses);
     this.stepTimeout = stepTimeout;
     this.progressListener = progressListener;
+  }
+
+  /**
+   * Waits until all seed nodes are running, and creates an empty cluster on them. Returns false,
+   * having changed nothing, if one of them has a cluster's data.
+   */
+  public boolean createCluster() throws IOException, InterruptedException {
+    // Concurrent commands ask the same node.
+    List<String> addresses = seedAddresses.stream().sorted().toList();
+    Map<String, NodeStatus> nodes = new HashMap<>();
+    Polling.waitUntil(
+        stepTimeout,
+        POLL_INTERVAL,
+        () -> {
+          for (String address : addresses) {
+            try {
+              nodes.put(address, sendRequest(address, new MaintenanceRequest.GetStatus()).status());
+            } catch (IOException _) {
+              nodes.remove(address);
+            }
+          }
+          return nodes.size() == addresses.size()
+              || nodes.values().stream().anyMatch(NodeStatus::hasJoined);
+        });
+    if (nodes.values().stream().anyMatch(NodeStatus::hasJoined)) {
+      return false;
+    }
+    if (nodes.size() < addresses.size()) {
+      throw new IOException(
+          "No cluster was created, because the store nodes at %s do not answer; check the addresses and the credentials"
+              .formatted(
+                  addresses.stream().filter(address -> !nodes.containsKey(address)).toList()));
+    }
+    waitUntil(
+        "the node at "
+            + addresses.getFirst()
+            + " has reached all of its --stores and created the cluster",
+        () ->
+            sendRequest(addresses.getFirst(), new MaintenanceRequest.CreateCluster())
+                .status()
+                .hasJoined());
+    return true;
   }
 
   /** Replaces each replica on the running node {@code name} with a fresh copy, one at a time. */

@@ -1,9 +1,15 @@
 package dev.leasehold.cli.cluster;
 
+import dev.leasehold.cli.node.ClusterCreateCommand;
 import picocli.CommandLine.Command;
 
 @Command(
     name = "cluster",
-    description = "Start, show or stop a cluster.",
-    subcommands = {ClusterUpCommand.class, ClusterStatusCommand.class, ClusterDownCommand.class})
+    description = "Create, start, show or stop a cluster.",
+    subcommands = {
+      ClusterUpCommand.class,
+      ClusterCreateCommand.class,
+      ClusterStatusCommand.class,
+      ClusterDownCommand.class
+    })
 public final class ClusterCommand {}

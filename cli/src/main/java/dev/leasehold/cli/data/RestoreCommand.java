@@ -92,7 +92,7 @@ public final class RestoreCommand implements Callable<Integer> {
           output.getErrorWriter()::println);
       result.put("clusterId", clusterId);
       nextStep =
-          "Create new credentials, and start every store node with --cluster-id %s --shards %d, without --bootstrap."
+          "Create new credentials, and start every store node with --cluster-id %s --shards %d."
               .formatted(clusterId, manifest.shardMap().getShardCount());
     }
     String keysNote =

@@ -13,7 +13,10 @@ final class EnvironmentDefaults implements IDefaultValueProvider {
 
   @Override
   public @Nullable String defaultValue(ArgSpec argument) {
-    if (argument instanceof OptionSpec option && !option.usageHelp() && !option.versionHelp()) {
+    if (argument instanceof OptionSpec option
+        && !option.usageHelp()
+        && !option.versionHelp()
+        && !option.longestName().equals(StoreCommand.BOOTSTRAP_OPTION)) {
       String value =
           System.getenv(
               "LEASEHOLD_"

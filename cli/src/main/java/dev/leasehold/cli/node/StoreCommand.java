@@ -7,9 +7,12 @@ import dev.leasehold.server.logging.LogConfigurator;
 import dev.leasehold.store.StoreNodeConfig;
 import dev.leasehold.transport.netty.NettyNetwork;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -20,6 +23,15 @@ import picocli.CommandLine.Option;
     footer = EnvironmentDefaults.HELP,
     defaultValueProvider = EnvironmentDefaults.class)
 public final class StoreCommand implements Callable<Integer> {
+  /**
+   * An option that stays in a deployment's configuration would replace a cluster whose disks are
+   * not mounted by an empty one. This one therefore has no environment variable, and works on
+   * loopback only.
+   */
+  static final String BOOTSTRAP_OPTION = "--bootstrap";
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(StoreCommand.class);
+
   @Mixin private final NodeOptions node = new NodeOptions();
 
   @Option(
@@ -51,9 +63,9 @@ public final class StoreCommand implements Callable<Integer> {
   private @Nullable Integer replicaCount;
 
   @Option(
-      names = "--bootstrap",
+      names = BOOTSTRAP_OPTION,
       description =
-          "Create the cluster if every node of --stores is empty. Use it for the first start only.")
+          "For a test cluster on a loopback --host: act as 'leasehold cluster create'. It has no environment variable.")
   private boolean bootstrap;
 
   @Option(
@@ -90,6 +102,12 @@ public final class StoreCommand implements Callable<Integer> {
           "--name (%s) must be one of --stores %s".formatted(node.name, node.stores.keySet()));
     }
     int listenPort = port == null ? NettyNetwork.parseAddress(address).getPort() : port;
+    boolean canBootstrap = bootstrap && InetAddress.getByName(node.host).isLoopbackAddress();
+    if (bootstrap && !canBootstrap) {
+      LOGGER.warn(
+          "--bootstrap is ignored, because --host ({}) is not a loopback address; use 'leasehold cluster create'",
+          node.host);
+    }
     StoreNodeConfig config =
         new StoreNodeConfig(
             node.name,
@@ -99,7 +117,7 @@ public final class StoreCommand implements Callable<Integer> {
             node.stores,
             node.host + ":" + listenPort,
             node.zone,
-            bootstrap,
+            canBootstrap,
             checkpointLogBytes,
             replicaCount);
     return new StoreProcess(node, config, httpPort == null ? listenPort + 1 : httpPort);

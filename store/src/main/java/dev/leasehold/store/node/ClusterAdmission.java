@@ -18,10 +18,14 @@ final class ClusterAdmission {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterAdmission.class);
   private static final long WAIT_LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** The command repeats its request while it runs, so the permission ends with it. */
+  private static final long PERMISSION_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private final StoreNodeConfig config;
   private final Consumer<Throwable> fatalErrorHandler;
   private final Set<String> refusedNames = new TreeSet<>();
   private long waitLogNanos = System.nanoTime();
+  private long permissionEndNanos = System.nanoTime();
 
   ClusterAdmission(StoreNodeConfig config, Consumer<Throwable> fatalErrorHandler) {
     this.config = config;
@@ -60,6 +64,14 @@ final class ClusterAdmission {
     return false;
   }
 
+  void permitCreation() {
+    permissionEndNanos = System.nanoTime() + PERMISSION_NANOS;
+  }
+
+  boolean canBootstrap() {
+    return config.bootstrap() || System.nanoTime() - permissionEndNanos < 0;
+  }
+
   /**
    * Returns whether this node creates the cluster, given running {@code peers} that are all empty.
    * It does if no configured node is missing and it has the lowest name of those that may
@@ -72,11 +84,11 @@ final class ClusterAdmission {
     if (System.nanoTime() - waitLogNanos > WAIT_LOG_INTERVAL_NANOS) {
       waitLogNanos = System.nanoTime();
       LOGGER.warn(
-          "The data directory is empty and no reachable store node has data; unreachable nodes: {}. A new cluster needs all its"
-              + " store nodes running and one of them started with --bootstrap",
+          "The data directory is empty and no reachable store node has data; unreachable nodes: {}. If the cluster"
+              + " exists, mount its disks or restore a backup. To create an empty one, run 'leasehold cluster create'",
           missingNames);
     }
-    return config.bootstrap()
+    return canBootstrap()
         && missingNames.isEmpty()
         && peers.stream()
             .noneMatch(peer -> peer.canBootstrap() && peer.name().compareTo(config.name()) < 0);

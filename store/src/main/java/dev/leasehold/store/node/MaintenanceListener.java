@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class MaintenanceListener implements Connection.Listener {
   private final String nodeName;
   private final Supplier<NodeStatus> localStatus;
+  private final ClusterAdmission admission;
   private final Incarnations incarnations;
   private final PeerTransport transport;
   private final Membership membership;
@@ -28,6 +29,7 @@ final class MaintenanceListener implements Connection.Listener {
   MaintenanceListener(
       String nodeName,
       Supplier<NodeStatus> localStatus,
+      ClusterAdmission admission,
       Incarnations incarnations,
       PeerTransport transport,
       Membership membership,
@@ -35,6 +37,7 @@ final class MaintenanceListener implements Connection.Listener {
       Map<Integer, ReplicaSupervisor> supervisors) {
     this.nodeName = nodeName;
     this.localStatus = localStatus;
+    this.admission = admission;
     this.incarnations = incarnations;
     this.transport = transport;
     this.membership = membership;
@@ -59,6 +62,7 @@ final class MaintenanceListener implements Connection.Listener {
     try {
       switch (MaintenanceRequest.CODEC.decode(frame)) {
         case MaintenanceRequest.GetStatus _ -> {}
+        case MaintenanceRequest.CreateCluster _ -> admission.permitCreation();
         case MaintenanceRequest.RemoveMember removal -> removeMember(removal.name());
         case MaintenanceRequest.RebuildReplica rebuild ->
             isAccepted = rebuildReplica(rebuild.groupId());

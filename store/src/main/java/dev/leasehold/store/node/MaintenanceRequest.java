@@ -27,6 +27,13 @@ public sealed interface MaintenanceRequest {
   record RebuildReplica(int groupId) implements MaintenanceRequest {}
 
   /**
+   * Lets an empty node create the cluster within the next seconds, if all configured nodes are
+   * empty.
+   */
+  @Tag(3)
+  record CreateCluster() implements MaintenanceRequest {}
+
+  /**
    * The answer to every request.
    *
    * @param isAccepted false if the request had no effect; without {@code error}, it may be repeated

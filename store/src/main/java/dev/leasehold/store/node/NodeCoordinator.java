@@ -203,6 +203,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
     return new MaintenanceListener(
         config.name(),
         this::getLocalStatus,
+        admission,
         incarnations,
         transport,
         membership,
@@ -247,7 +248,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
         config.name(),
         config.getAddress(),
         membershipWriter.hasJoined(),
-        config.bootstrap(),
+        admission.canBootstrap(),
         reconciler.acceptsLeadership(),
         loop.getTimeMillis(),
         reachability,

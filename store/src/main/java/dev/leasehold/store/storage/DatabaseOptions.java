@@ -23,9 +23,12 @@ import org.rocksdb.WriteBufferManager;
 
 /** The RocksDB settings and the memory that all databases of a node share. */
 public final class DatabaseOptions implements AutoCloseable {
-  private static final long BLOCK_CACHE_BYTES = 256L << 20;
+  private static final long MAX_BLOCK_CACHE_BYTES = 256L << 20;
+  private static final long MAX_MEMTABLES_BYTES = 576L << 20;
 
-  private static final long MEMTABLE_BYTES = 192L << 20;
+  // The heap is half of a node's memory. Direct buffers and the JVM itself need most of the rest.
+  private static final int BLOCK_CACHE_HEAP_DIVISOR = 16;
+  private static final int MEMTABLES_HEAP_DIVISOR = 8;
   private static final int MEMTABLE_COUNT = 3;
   private static final int BACKGROUND_JOB_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 8);
@@ -67,15 +70,15 @@ public final class DatabaseOptions implements AutoCloseable {
   }
 
   public DatabaseOptions() {
-    this(MEMTABLE_COUNT * MEMTABLE_BYTES);
+    this(Runtime.getRuntime().maxMemory());
   }
 
-  DatabaseOptions(long maxMemtableBytes) {
-    this.maxMemtableBytes = maxMemtableBytes;
+  DatabaseOptions(long heapBytes) {
+    maxMemtableBytes = Math.min(MAX_MEMTABLES_BYTES, heapBytes / MEMTABLES_HEAP_DIVISOR);
     memtableAccount = new LRUCache(maxMemtableBytes, 0);
     // A write that the manager stalls would not end after a failed flush, so limitMemtables waits.
     writeBufferManager = new WriteBufferManager(maxMemtableBytes, memtableAccount);
-    cache = new LRUCache(BLOCK_CACHE_BYTES, 3);
+    cache = new LRUCache(Math.min(MAX_BLOCK_CACHE_BYTES, heapBytes / BLOCK_CACHE_HEAP_DIVISOR), 3);
     filter = new BloomFilter(10);
     writeLimiter = new RateLimiter(PACED_BYTES_PER_SECOND, REFILL_PERIOD_MICROS);
   }
@@ -129,7 +132,7 @@ public final class DatabaseOptions implements AutoCloseable {
         .setLevel0SlowdownWritesTrigger(48)
         .setLevel0StopWritesTrigger(64)
         .setMaxBytesForLevelBase(2L << 30)
-        .setWriteBufferSize(MEMTABLE_BYTES)
+        .setWriteBufferSize(maxMemtableBytes / MEMTABLE_COUNT)
         .setMaxWriteBufferNumber(MEMTABLE_COUNT)
         .setWriteBufferManager(writeBufferManager)
         // One sync of a whole file would delay the syncs of the Raft log.

@@ -19,7 +19,7 @@ class DatabaseOptionsTest {
   void boundsMemtablesOfAllDatabasesTogether(@TempDir Path directory) throws IOException {
     List<GroupDatabase> databases = new ArrayList<>();
     List<Long> memtableSizes = new ArrayList<>();
-    try (DatabaseOptions options = new DatabaseOptions(MAX_MEMTABLE_BYTES)) {
+    try (DatabaseOptions options = new DatabaseOptions(/* heapBytes= */ 8 * MAX_MEMTABLE_BYTES)) {
       for (int index = 0; index < 8; index++) {
         databases.add(GroupDatabase.open(Files.createTempDirectory(directory, ""), null, options));
         databases
