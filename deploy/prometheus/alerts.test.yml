@@ -34,6 +34,8 @@ tests:
         values: 1x81
       - series: leasehold_replication_current{group="shard-0", instance="c"}
         values: 1x81
+      - series: leasehold_replication_target_replicas{group="shard-0", instance="c"}
+        values: 3x81
     alert_rule_test:
       - { alertname: LeaseholdGroupUnderReplicated, eval_time: 10m }
       - alertname: LeaseholdGroupUnderReplicated
@@ -168,3 +170,53 @@ tests:
         exp_alerts:
           - exp_annotations: { summary: "A send, timer or hook has failed. See 'leasehold dead-letters list'." }
       - { alertname: LeaseholdNewDeadLetters, eval_time: 30m }
+  - interval: 30s
+    input_series:
+      - series: leasehold_replication_current{job="leasehold-eu", group="shard-0"}
+        values: 5x20 4x60
+      - series: leasehold_replication_target_replicas{job="leasehold-eu", group="shard-0"}
+        values: 5x81
+      - series: leasehold_replication_current{job="leasehold-us", group="shard-0"}
+        values: 3x81
+      - series: leasehold_replication_target_replicas{job="leasehold-us", group="shard-0"}
+        values: 3x81
+    alert_rule_test:
+      - { alertname: LeaseholdGroupUnderReplicated, eval_time: 10m }
+      - alertname: LeaseholdGroupUnderReplicated
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: { job: leasehold-eu, group: shard-0 }
+            exp_annotations: { summary: "shard-0 has only 4 up-to-date replicas." }
+  - interval: 30s
+    input_series:
+      - series: leasehold_shard_backlog_bytes{shard="0"}
+        values: 1000x20 2147484000x60
+    alert_rule_test:
+      - { alertname: LeaseholdMessageBacklogAlmostFull, eval_time: 10m }
+      - alertname: LeaseholdMessageBacklogAlmostFull
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: { shard: "0" }
+            exp_annotations: { summary: "Shard 0 will refuse commands at 4 GiB of waiting messages. See 'leasehold top'." }
+  - interval: 30s
+    input_series:
+      - series: leasehold_shard_unowned_objects{shard="0"}
+        values: 0x9 15000 3x10 500x60
+    alert_rule_test:
+      - { alertname: LeaseholdUnownedObjects, eval_time: 10m }
+      - alertname: LeaseholdUnownedObjects
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: { shard: "0" }
+            exp_annotations: { summary: "500 objects of shard 0 wait for a worker." }
+  - interval: 30s
+    input_series:
+      - series: leasehold_feed_lag_bytes_max{topic="kills"}
+        values: 0x20 2147483648x60
+    alert_rule_test:
+      - { alertname: LeaseholdFeedLag, eval_time: 10m }
+      - alertname: LeaseholdFeedLag
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: { topic: kills }
+            exp_annotations: { summary: "A group of topic kills is 2GiB behind. Its publishers stop at 16 GiB." }

@@ -1,19 +1,21 @@
-# These rules expect every node to be scraped under job="leasehold". See docs/operations.md.
+# These rules expect every node to be scraped under a job whose name begins with "leasehold", one per cluster. See docs/operations.md.
 groups:
   - name: leasehold
     rules:
       - alert: LeaseholdNodeDown
-        expr: up{job="leasehold"} == 0
+        expr: up{job=~"leasehold.*"} == 0
         for: 1m
         annotations:
           summary: "{{ $labels.instance }} does not answer."
       - alert: LeaseholdGroupWithoutLeader
-        expr: max by (group) (leasehold_replication_leader) == 0
+        expr: max by (job, group) (leasehold_replication_leader) == 0
         for: 15s
         annotations:
           summary: "{{ $labels.group }} has no leader and commits nothing."
       - alert: LeaseholdGroupUnderReplicated
-        expr: sum by (group) (leasehold_replication_current) < 3
+        expr: >-
+          sum by (job, group) (leasehold_replication_current)
+          < clamp_min(max by (job, group) (leasehold_replication_target_replicas), 3)
         for: 5m
         annotations:
           summary: "{{ $labels.group }} has only {{ $value }} up-to-date replicas."
@@ -32,17 +34,17 @@ groups:
         annotations:
           summary: "{{ $labels.group }} had an I/O error or damaged data on {{ $labels.instance }}. See its log."
       - alert: LeaseholdSlowCalls
-        expr: histogram_quantile(0.99, sum by (le) (rate(leasehold_gateway_call_latency_seconds_bucket[2m]))) > 0.1
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(leasehold_gateway_call_latency_seconds_bucket[2m]))) > 0.1
         for: 5m
         annotations:
           summary: "The p99 call latency is {{ $value | humanizeDuration }}."
       - alert: LeaseholdLateTicks
-        expr: histogram_quantile(0.99, sum by (le) (rate(leasehold_tick_lateness_seconds_bucket[2m]))) > 0.5
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(leasehold_tick_lateness_seconds_bucket[2m]))) > 0.5
         for: 5m
         annotations:
           summary: "The p99 tick lateness is {{ $value | humanizeDuration }}. See 'leasehold top'."
       - alert: LeaseholdLeasesKeepExpiring
-        expr: sum(rate(leasehold_registrations_expired_total[2m])) > 0
+        expr: sum by (job) (rate(leasehold_registrations_expired_total[2m])) > 0
         for: 10m
         annotations:
           summary: "Live workers keep losing their leases. Look for pauses or packet loss."
@@ -51,8 +53,22 @@ groups:
         for: 2m
         annotations:
           summary: "{{ $value }} calls and messages wait on {{ $labels.instance }}."
+      - alert: LeaseholdMessageBacklogAlmostFull
+        expr: leasehold_shard_backlog_bytes > 2048 * 1024 * 1024
+        annotations:
+          summary: "Shard {{ $labels.shard }} will refuse commands at 4 GiB of waiting messages. See 'leasehold top'."
+      - alert: LeaseholdUnownedObjects
+        expr: leasehold_shard_unowned_objects > 100
+        for: 2m
+        annotations:
+          summary: "{{ $value }} objects of shard {{ $labels.shard }} wait for a worker."
+      - alert: LeaseholdFeedLag
+        expr: max by (job, topic) (leasehold_feed_lag_bytes_max) > 0
+        for: 5m
+        annotations:
+          summary: "A group of topic {{ $labels.topic }} is {{ $value | humanize1024 }}B behind. Its publishers stop at 16 GiB."
       - alert: LeaseholdNewDeadLetters
-        expr: sum(increase(leasehold_dead_letters_total[15m])) > 0
+        expr: sum by (job) (increase(leasehold_dead_letters_total[15m])) > 0
         annotations:
           summary: "A send, timer or hook has failed. See 'leasehold dead-letters list'."
       - alert: LeaseholdDeadLettersAlmostFull
@@ -68,7 +84,7 @@ groups:
         annotations:
           summary: "Shard {{ $labels.shard }} will refuse new call IDs other than UUIDv7s. Use those, or add disk space."
       - alert: LeaseholdScriptErrors
-        expr: sum by (release) (rate(leasehold_script_errors_total[2m])) > 1
+        expr: sum by (job, release) (rate(leasehold_script_errors_total[2m])) > 1
         for: 2m
         annotations:
           summary: "Handlers of release {{ $labels.release }} are failing. See 'leasehold logs --errors'."

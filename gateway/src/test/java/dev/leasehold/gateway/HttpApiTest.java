@@ -80,6 +80,15 @@ class HttpApiTest {
   }
 
   @Test
+  void countsNoLatencyForAConsumersPoll() throws Exception {
+    client.sendRequest("POST /v1/objects/leasehold-feed/news/calls/claim", token, "{}");
+    assertThat(gateway.readMetric("calls")).isEqualTo(1);
+    assertThat(gateway.readMetric("call.latency")).isZero();
+    client.sendRequest(ECHO, token, "{}");
+    assertThat(gateway.readMetric("call.latency")).isEqualTo(1);
+  }
+
+  @Test
   void acceptsPlayersQuotedCallId() throws Exception {
     String callId = CallIds.createUuidV7(System.currentTimeMillis(), new SplittableRandom(1));
     String header = "Idempotency-Key: \"" + callId + "\"";

@@ -86,6 +86,7 @@ public final class StoreNode implements AutoCloseable {
   private StoreNode(
       StoreNodeConfig config,
       NettyNetwork network,
+      MeterRegistry meterRegistry,
       Consumer<Throwable> fatalErrorHandler,
       long heapBytes)
       throws IOException {
@@ -108,7 +109,7 @@ public final class StoreNode implements AutoCloseable {
             .toList();
     coordinator =
         new NodeCoordinator(
-            config, directory, resources, network, servers, heapBytes, errorHandler);
+            config, directory, resources, network, servers, heapBytes, meterRegistry, errorHandler);
   }
 
   /**
@@ -142,7 +143,8 @@ public final class StoreNode implements AutoCloseable {
       Consumer<Throwable> fatalErrorHandler,
       StateMachineFactory factory)
       throws IOException {
-    StoreNode node = new StoreNode(config, network, fatalErrorHandler, factory.getHeapBytes());
+    StoreNode node =
+        new StoreNode(config, network, meterRegistry, fatalErrorHandler, factory.getHeapBytes());
     try {
       node.startGroups(config, network, meterRegistry, factory);
       return node;
@@ -202,7 +204,7 @@ public final class StoreNode implements AutoCloseable {
               }));
     }
     servers.forEach(server -> hosts.forEach(server::addGroup));
-    coordinator.addGroups(hosts, meterRegistry);
+    coordinator.addGroups(hosts);
     hosts.stream()
         .filter(host -> host.getGroupId() != Frame.CONTROL_GROUP_ID)
         .forEach(

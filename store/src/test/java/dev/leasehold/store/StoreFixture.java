@@ -53,6 +53,7 @@ final class StoreFixture implements AutoCloseable {
   /** With the same keys as {@link #contexts}. */
   final Map<String, ListStateMachine> stateMachines = new ConcurrentHashMap<>();
 
+  final Map<String, SimpleMeterRegistry> registries = new TreeMap<>();
   final ClusterRouter router;
   long checkpointLogBytes = 20_000;
 
@@ -109,12 +110,14 @@ final class StoreFixture implements AutoCloseable {
   }
 
   void startNode(StoreNodeConfig config) throws IOException {
+    SimpleMeterRegistry registry = new SimpleMeterRegistry();
+    registries.put(config.name(), registry);
     nodes.put(
         config.name(),
         StoreNode.start(
             config,
             network,
-            new SimpleMeterRegistry(),
+            registry,
             fatalErrors::add,
             new StoreNode.StateMachineFactory() {
               @Override

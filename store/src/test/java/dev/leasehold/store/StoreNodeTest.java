@@ -11,6 +11,7 @@ import dev.leasehold.store.peer.ReplicaStatus;
 import dev.leasehold.store.shard.leader.ShardContext;
 import dev.leasehold.store.storage.DurableFiles;
 import dev.leasehold.transport.machine.Polling;
+import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -304,7 +305,7 @@ class StoreNodeTest {
   }
 
   @Test
-  void dividesTheHeapAmongTheShardsThatANodeHosts() throws Exception {
+  void dividesTheHeapAmongAndExportsOnlyTheShardsThatANodeHosts() throws Exception {
     cluster = new StoreFixture(directory, 4, "a", "b", "c");
     cluster.heapSizes.put("a", 400_000_000L);
     cluster.startNodes("a", "b", "c");
@@ -316,6 +317,10 @@ class StoreNodeTest {
       cluster.startNodes(name);
     }
     cluster.waitUntil(() -> context.heapBytes() == 200_000_000);
+    assertThat(cluster.registries.get("a").find("leasehold.replication.target.replicas").gauges())
+        .filteredOn(gauge -> gauge.getId().getTag("group").startsWith("shard-"))
+        .map(Gauge::value)
+        .containsExactly(3.0, 3.0);
     cluster.appendElements(1);
   }
 

@@ -36,14 +36,15 @@ public final class CallMetrics {
     }
   }
 
-  void recordReply(ObjectReply reply, long latencyNanos) {
+  /** A consumer's poll waits by design, so it has no latency. */
+  void recordReply(ObjectReply reply, long latencyNanos, boolean isPoll) {
     calls.increment();
     ErrorCode code = reply instanceof ObjectReply.Failure failure ? failure.code() : null;
     if (code != null) {
       countError(code);
     }
     // Immediate refusals would hide the latency of the calls that ran.
-    if (code != ErrorCode.OVERLOADED) {
+    if (code != ErrorCode.OVERLOADED && !isPoll) {
       latency.record(latencyNanos, TimeUnit.NANOSECONDS);
     }
   }

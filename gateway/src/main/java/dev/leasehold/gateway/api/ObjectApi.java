@@ -149,7 +149,7 @@ public final class ObjectApi {
             return;
           }
           long endNanos = loop.getNanoTime();
-          metrics.recordReply(reply, endNanos - startNanos);
+          metrics.recordReply(reply, endNanos - startNanos, isPoll);
           if (isPoll) {
             // A consumer's poll waits by design, so it is no slow call.
             replyConsumer.accept(reply);

@@ -31,8 +31,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -53,6 +53,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
   private final Consumer<Throwable> fatalErrorHandler;
   private final PeerTransport transport;
   private final DiskSpace diskSpace;
+  private final ReplicaMetrics metrics;
 
   /**
    * The peers whose latest status reported an accepted data loss. One that has stopped stays until
@@ -91,6 +92,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
       NettyNetwork network,
       List<StoreServer> servers,
       long heapBytes,
+      MeterRegistry meterRegistry,
       Consumer<Throwable> fatalErrorHandler) {
     this.config = config;
     this.directory = directory;
@@ -101,6 +103,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
     transport = new PeerTransport(loop, network, this);
     diskSpace = new DiskSpace(config.dataDirectory(), resources.getBlockingExecutor());
     int shardCount = directory.getShardMap().getShardCount();
+    metrics = new ReplicaMetrics(meterRegistry, transport, diskSpace);
     context =
         new ReplicaContext(
             config.name(),
@@ -168,14 +171,12 @@ public final class NodeCoordinator implements PeerTransport.Handler {
   }
 
   /** Registers the groups. Call it once, from any thread, before accepting peers. */
-  public void addGroups(List<GroupHost> hosts, MeterRegistry meterRegistry) {
-    ReplicaMetrics.registerDiskMetrics(meterRegistry, diskSpace);
+  public void addGroups(List<GroupHost> hosts) {
     for (GroupHost host : hosts) {
       ReplicaSupervisor supervisor =
           new ReplicaSupervisor(context, host, directory, fatalErrorHandler);
       supervisors.put(host.getGroupId(), supervisor);
       hadReplicaAtStart = supervisors.values().stream().anyMatch(ReplicaSupervisor::isAssigned);
-      ReplicaMetrics.registerMetrics(meterRegistry, supervisor, transport);
     }
   }
 
@@ -479,7 +480,10 @@ public final class NodeCoordinator implements PeerTransport.Handler {
         members,
         Stream.concat(Stream.of(localStatus), transport.listStatuses().stream()).toList(),
         loop.getNanoTime());
-    supervisors.values().forEach(reconciler::assignTargetReplica);
+    for (ReplicaSupervisor supervisor : supervisors.values()) {
+      reconciler.assignTargetReplica(supervisor);
+      metrics.updateGroup(supervisor, reconciler.getTargetNames(supervisor.getGroupId()).size());
+    }
     hostedShardCount =
         (int)
             Math.max(

@@ -30,6 +30,25 @@ class StalledConsumerTest extends ScriptedClusterTestBase {
     assertThat(postUntilRefused()).as("entries after one acknowledgement").isBetween(2, 6);
   }
 
+  @Test
+  void reportsTheLagOfAFeedAboveItsRetention() {
+    for (int count = 0; count < 8; count++) {
+      callMethod("box/1", "post", "{}");
+    }
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(cluster.workerMeters.find("leasehold.feed.lag").tag("topic", "news").summary())
+        .as("without a group")
+        .isNull();
+
+    callMethod(FEED, "claim", "{'group':'slow'}");
+    for (int count = 0; count < 8; count++) {
+      callMethod("box/1", "post", "{}");
+    }
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(cluster.workerMeters.get("leasehold.feed.lag").tag("topic", "news").summary().max())
+        .isBetween(8 * 270_000.0, 13 * 270_000.0);
+  }
+
   private int postUntilRefused() {
     int postCount = 0;
     do {

@@ -1,7 +1,5 @@
 package dev.leasehold.system;
 
-import java.util.HashMap;
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,7 +15,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -35,7 +35,7 @@ class LauncherClusterTest {
   private final int storePort = workerPort + 1;
   private final List<Process> processes = new ArrayList<>();
   private final Map<String, String> environment = new HashMap<>();
- private final HttpClient http = HttpClients.createBuilder(null).build();
+  private final HttpClient http = HttpClients.createBuilder(null).build();
 
   @AfterEach
   void killNodes() {
@@ -72,19 +72,34 @@ class LauncherClusterTest {
     CredentialFiles.createSecret(directory.resolve("credentials"));
     Files.writeString(directory.resolve("hosts"), "127.0.0.1 store.test\n");
     Object[] create = {
-      "cluster", "create", "--stores=store=127.0.0.1:" + storePort, "--credentials-dir", directory.resolve("credentials"), "--timeout-seconds=3"
+      "cluster",
+      "create",
+      "--stores=store=127.0.0.1:" + storePort,
+      "--credentials-dir",
+      directory.resolve("credentials"),
+      "--timeout-seconds=3"
     };
     assertThat(CommandResult.execute(create).requireFailure()).contains("do not answer");
 
     environment.put("LEASEHOLD_BOOTSTRAP", "true");
     // A machine with a large memory must keep compressed pointers, which the start-up cache needs.
-    environment.put("LEASEHOLD_JAVA_OPTIONS", "-Djdk.net.hosts.file=hosts -XX:MaxRAM=128g -XX:+PrintFlagsFinal");
+    environment.put(
+        "LEASEHOLD_JAVA_OPTIONS",
+        "-Djdk.net.hosts.file=hosts -XX:MaxRAM=128g -XX:+PrintFlagsFinal");
     Process store = startNode("store", "--data-dir=data", "--cluster-id=test", "--shards=1");
     assertStoreStaysEmpty("store-0.log");
-    assertThat(Files.readString(directory.resolve("store-0.log"))).containsPattern("UseCompressedOops += true");
+    assertThat(Files.readString(directory.resolve("store-0.log")))
+        .containsPattern("UseCompressedOops += true");
     store.destroyForcibly().waitFor();
 
-    startNode("store", "--data-dir=data", "--cluster-id=test", "--shards=1", "--bootstrap", "--host=0.0.0.0", "--allow-plaintext");
+    startNode(
+        "store",
+        "--data-dir=data",
+        "--cluster-id=test",
+        "--shards=1",
+        "--bootstrap",
+        "--host=0.0.0.0",
+        "--allow-plaintext");
     assertStoreStaysEmpty("store-1.log");
     assertThat(CommandResult.execute(create).requireSuccess()).contains("is created");
     Polling.awaitCondition("the store is ready", () -> isReady("127.0.0.1", storePort + 1));
@@ -92,8 +107,15 @@ class LauncherClusterTest {
   }
 
   private void assertStoreStaysEmpty(String logName) throws Exception {
-    Polling.awaitCondition("the store has started", () -> Files.readString(directory.resolve(logName)).contains("Store node started"));
-    assertThat(Polling.waitUntil(Duration.ofSeconds(2), Duration.ofMillis(50), () -> Files.exists(directory.resolve("data/groups")))).isFalse();
+    Polling.awaitCondition(
+        "the store has started",
+        () -> Files.readString(directory.resolve(logName)).contains("Store node started"));
+    assertThat(
+            Polling.waitUntil(
+                Duration.ofSeconds(2),
+                Duration.ofMillis(50),
+                () -> Files.exists(directory.resolve("data/groups"))))
+        .isFalse();
   }
 
   private Process startStore(String address) throws IOException {
@@ -127,7 +149,7 @@ class LauncherClusterTest {
         .environment()
         .put("LEASEHOLD_JAVA_OPTIONS", "-Djdk.net.hosts.file=hosts -XX:TieredStopAtLevel=1");
     builder.environment().putAll(environment);
- processes.add(builder.start());
+    processes.add(builder.start());
     return processes.getLast();
   }
 

@@ -28,6 +28,7 @@ final class QueueBridge {
   private final TurnClock clock;
   private final Turn turn;
   private final ReleaseCache releases;
+  private final WorkerMetrics metrics;
   private final ExchangeBridge exchanges;
   private final BiConsumer<List<String>, ObjectMessage> sender;
 
@@ -36,12 +37,14 @@ final class QueueBridge {
       TurnClock clock,
       Turn turn,
       ReleaseCache releases,
+      WorkerMetrics metrics,
       ExchangeBridge exchanges,
       BiConsumer<List<String>, ObjectMessage> sender) {
     this.random = random;
     this.clock = clock;
     this.turn = turn;
     this.releases = releases;
+    this.metrics = metrics;
     this.exchanges = exchanges;
     this.sender = sender;
   }
@@ -72,13 +75,20 @@ final class QueueBridge {
     return json.toByteArray();
   }
 
-  /** Acts on the result of a queue's {@code append}: null, or an array with why it is full. */
+  /**
+   * Acts on the result of a queue's {@code append}: null, its lag in bytes, or an array with why it
+   * is full.
+   */
   void acceptAppendResult(byte @Nullable [] result) {
     if (result != null && result[0] == '[') {
       Activation feed = turn.getActivation();
       List<String> fields = StringArrays.parseJson(result);
       feed.registration.queueLimits.stopPublishers(
           feed, turn.resolveRoot(), fields.getFirst(), /* hasConsumer= */ fields.size() > 1);
+    } else if (result != null && Character.isDigit(result[0])) {
+      String feedId = turn.getActivation().objectId;
+      metrics.recordFeedLag(
+          feedId.substring(feedId.indexOf('/') + 1), Long.parseLong(new String(result, UTF_8)));
     }
   }
 

@@ -65,7 +65,15 @@ final class ScriptBridge implements ScriptHost {
     this.memory = memory;
     this.turn = turn;
     this.exchanges = exchanges;
-    queues = new QueueBridge(context.random(), clock, turn, releases, exchanges, this::sendOneWay);
+    queues =
+        new QueueBridge(
+            context.random(),
+            clock,
+            turn,
+            releases,
+            context.metrics(),
+            exchanges,
+            this::sendOneWay);
   }
 
   QueueBridge getQueues() {

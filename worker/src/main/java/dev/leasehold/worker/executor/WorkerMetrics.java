@@ -2,6 +2,8 @@ package dev.leasehold.worker.executor;
 
 import dev.leasehold.transport.FailoverTimeline;
 import dev.leasehold.transport.HopStages;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -15,6 +17,9 @@ import java.util.concurrent.atomic.LongAdder;
 public final class WorkerMetrics {
   /** One of this many inputs has its time in the mailbox recorded. */
   private static final int QUEUE_SAMPLE_INTERVAL = 16;
+
+  private static final int MAX_RELEASE_COUNT = 4;
+  private static final int MAX_TOPIC_COUNT = 16;
 
   final LongAdder turns;
   final LongAdder ticks;
@@ -37,10 +42,20 @@ public final class WorkerMetrics {
 
   private final Timer commandQueueDelays;
   private final Timer messageQueueDelays;
+  private final RecentSeries<Counter> scriptErrors;
+  private final RecentSeries<DistributionSummary> feedLags;
   private final MeterRegistry registry;
 
   public WorkerMetrics(MeterRegistry registry) {
     this.registry = registry;
+    scriptErrors =
+        new RecentSeries<>(
+            registry,
+            MAX_RELEASE_COUNT,
+            release -> registry.counter("leasehold.script.errors", "release", release));
+    feedLags = new RecentSeries<>(registry, MAX_TOPIC_COUNT, this::registerFeedLag);
+    // Without a label, so that the metric exists on a healthy worker.
+    registerFeedLag("");
     turns = registerCounter("leasehold.turns", "Turns run, including reads");
     ticks = registerCounter("leasehold.ticks", "Ticks run");
     objectMessages =
@@ -91,7 +106,21 @@ public final class WorkerMetrics {
   }
 
   void countScriptError(int release) {
-    registry.counter("leasehold.script.errors", "release", Integer.toString(release)).increment();
+    scriptErrors.getMeter(Integer.toString(release)).increment();
+  }
+
+  void recordFeedLag(String topic, long byteCount) {
+    feedLags.getMeter(topic).record((double) byteCount);
+  }
+
+  /** Its maximum covers the last two to three minutes. */
+  private DistributionSummary registerFeedLag(String topic) {
+    return DistributionSummary.builder("leasehold.feed.lag")
+        .baseUnit("bytes")
+        .description(
+            "Unacknowledged entries of a topic that exceeds its retention, at each new entry")
+        .tag("topic", topic)
+        .register(registry);
   }
 
   private LongAdder registerCounter(String name, String description) {

@@ -9,6 +9,7 @@ import {
   defineMethods,
   deleteExcessSegments,
   describeExcessLag,
+  measureLag,
   findOpenOffset,
   getOrCreateGroup,
   getRestoreId,
@@ -124,12 +125,12 @@ function reportRestores(state, group, handledRestores) {
 export default defineObject({
   init,
   methods: defineMethods({
-    /** Returns why the runtime must stop the publishers, or null. The timer passes no entry. */
+    /** Returns why the runtime must stop the publishers, or else the result of `measureLag`. The timer passes no entry. */
     append(ctx, entry, isDiskSpaceLow) {
       if (typeof entry === "string") append(ctx, entry, true);
       const lag = describeExcessLag(ctx, isDiskSpaceLow);
       if (lag !== null) ctx.setTimer("checkLag", LAG_CHECK_INTERVAL_MS, "append", {});
-      return lag;
+      return lag ?? measureLag(ctx.state);
     },
     /** Returns whether the group existed. */
     deleteGroup(ctx, { group }) {

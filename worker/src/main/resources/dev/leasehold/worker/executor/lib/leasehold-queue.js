@@ -259,6 +259,16 @@ export function deleteExcessSegments(ctx) {
 }
 
 /**
+ * Returns the queue's length if unacknowledged entries keep it above the retention, or null.
+ *
+ * @param {State} state
+ */
+export function measureLag(state) {
+  const excessLength = state.segmentsLength - RETENTION_MIB * 2 ** 20;
+  return excessLength > 0 && findSegmentIndex(state, findFirstOpenOffset(state)) <= 0 ? state.segmentsLength : null;
+}
+
+/**
  * Names a group whose unacknowledged entries keep the queue above its limit. Returns null if there is none.
  * A second element follows the text if that group has a running consumer that has not stalled.
  *
