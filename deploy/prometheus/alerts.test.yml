@@ -197,7 +197,8 @@ tests:
         eval_time: 25m
         exp_alerts:
           - exp_labels: { shard: "0" }
-            exp_annotations: { summary: "Shard 0 will refuse commands at 4 GiB of waiting messages. See 'leasehold top'." }
+            exp_annotations:
+              { summary: "Shard 0 will refuse commands at 4 GiB of waiting messages. See 'leasehold top'." }
   - interval: 30s
     input_series:
       - series: leasehold_shard_unowned_objects{shard="0"}

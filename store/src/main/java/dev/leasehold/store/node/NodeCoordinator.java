@@ -102,7 +102,6 @@ public final class NodeCoordinator implements PeerTransport.Handler {
     this.fatalErrorHandler = fatalErrorHandler;
     transport = new PeerTransport(loop, network, this);
     diskSpace = new DiskSpace(config.dataDirectory(), resources.getBlockingExecutor());
-    int shardCount = directory.getShardMap().getShardCount();
     metrics = new ReplicaMetrics(meterRegistry, transport, diskSpace);
     context =
         new ReplicaContext(

@@ -126,12 +126,14 @@ class LeaderPolicyTest {
     NodeStatus leader = createNode("a", countPings(8, 0, 2), 1, 0);
     NodeStatus controlReplica = createNode("b", countPings(8, 200, 2), 1, 0);
     assertThat(
-            new LeaderPolicy(0, List.of(leader, controlReplica))
+            new LeaderPolicy(0, List.of(leader, controlReplica), List.of(leader, controlReplica))
                 .chooseTransfer(leader, List.of(controlReplica)))
         .isNull();
 
     NodeStatus cutOff = createNode("c", countPings(2, 200, 2), 1, 0);
-    assertThat(new LeaderPolicy(0, List.of(cutOff, leader)).chooseTransfer(cutOff, List.of(leader)))
+    assertThat(
+            new LeaderPolicy(0, List.of(cutOff, leader), List.of(cutOff, leader))
+                .chooseTransfer(cutOff, List.of(leader)))
         .isEqualTo(new LeaderPolicy.Transfer("a", LeaderPolicy.Reason.WORKERS));
   }
 
@@ -139,7 +141,9 @@ class LeaderPolicyTest {
   void movesShardFromLeaderThatGatewaysDoNotReach() {
     NodeStatus leader = createNode("a", countPings(30, 0, 0), 1, 0);
     NodeStatus peer = createNode("b", countPings(30, 0, 2), 1, 0);
-    assertThat(new LeaderPolicy(0, List.of(leader, peer)).chooseTransfer(leader, List.of(peer)))
+    assertThat(
+            new LeaderPolicy(0, List.of(leader, peer), List.of(leader, peer))
+                .chooseTransfer(leader, List.of(peer)))
         .isEqualTo(new LeaderPolicy.Transfer("b", LeaderPolicy.Reason.WORKERS));
   }
 
