@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.leasehold.admin.PrivateFiles;
 import dev.leasehold.protocol.control.NodeRole;
+import dev.leasehold.transport.machine.Ports;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -3,6 +3,7 @@ package dev.leasehold.admin.cluster;
 import dev.leasehold.admin.PrivateFiles;
 import dev.leasehold.protocol.control.NodeRole;
 import dev.leasehold.transport.machine.Polling;
+import dev.leasehold.transport.machine.Ports;
 import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

@@ -3,6 +3,7 @@ package dev.leasehold.admin.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.protocol.control.NodeRole;
+import dev.leasehold.transport.machine.Ports;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;

@@ -2,6 +2,7 @@ package dev.leasehold.gateway.http;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.leasehold.transport.machine.Ports;
 import dev.leasehold.transport.netty.PortReservation;
 import java.io.Closeable;
 import java.net.BindException;
@@ -16,10 +17,7 @@ class ReservedPortTest {
   @Test
   void onlyTheRestartedServerCanListenOnItsPort() throws Exception {
     InetAddress host = InetAddress.getLoopbackAddress();
-    int port;
-    try (ServerSocket probe = new ServerSocket(0, 1, host)) {
-      port = probe.getLocalPort();
-    }
+    int port = Ports.reservePort();
     InetSocketAddress address = new InetSocketAddress(host, port);
     System.setProperty(PortReservation.PROPERTY, "true");
     try (Closeable _ = PortReservation.reserveAddress(address)) {

@@ -9,6 +9,7 @@ import com.google.protobuf.Message;
 import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.store.peer.PeerMessage.NodeStatus;
 import dev.leasehold.transport.machine.Polling;
+import dev.leasehold.transport.machine.Ports;
 import dev.leasehold.transport.netty.NettyEventLoop;
 import dev.leasehold.transport.netty.NettyNetwork;
 import java.io.IOException;
@@ -65,10 +66,7 @@ class PeerTransportTest implements PeerTransport.Handler {
     NettyNetwork network = new NettyNetwork();
     try (NettyEventLoop loop = new NettyEventLoop("peers");
         ServerSocket link = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
-      int followerPort;
-      try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-        followerPort = socket.getLocalPort();
-      }
+      int followerPort = Ports.reservePort();
       PeerTransport follower = new PeerTransport(loop, network, this);
       network.listenForServices(
           "127.0.0.1:" + followerPort,
@@ -93,10 +91,7 @@ class PeerTransportTest implements PeerTransport.Handler {
   @Test
   void extrapolatesClockOfDisconnectedPeer() throws Exception {
     NettyNetwork network = new NettyNetwork();
-    String address;
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      address = "127.0.0.1:" + socket.getLocalPort();
-    }
+    String address = "127.0.0.1:" + Ports.reservePort();
     try (NettyEventLoop loop = new NettyEventLoop("receiver")) {
       PeerTransport receiver = new PeerTransport(loop, network, this);
       network.listenForServices(

@@ -26,12 +26,11 @@ import dev.leasehold.store.peer.Reachability;
 import dev.leasehold.store.peer.ReplicaId;
 import dev.leasehold.store.peer.ReplicaStatus;
 import dev.leasehold.transport.machine.Polling;
+import dev.leasehold.transport.machine.Ports;
 import dev.leasehold.transport.netty.NettyEventLoop;
 import dev.leasehold.transport.netty.NettyNetwork;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -185,9 +184,7 @@ class RecoveredVoterTest {
 
   private StoreNode startNode(Path directory, List<Throwable> fatalErrors) throws IOException {
     for (String name : List.of("a", "b", "c")) {
-      try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-        addresses.put(name, "127.0.0.1:" + socket.getLocalPort());
-      }
+      addresses.put(name, "127.0.0.1:" + Ports.reservePort());
     }
     StoreNodeConfig config =
         new StoreNodeConfig("b", directory, "test", 1, addresses, addresses.get("b"), null, false);

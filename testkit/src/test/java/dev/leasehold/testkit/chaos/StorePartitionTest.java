@@ -10,14 +10,13 @@ import dev.leasehold.store.StoreNodeConfig;
 import dev.leasehold.store.peer.ReplicaStatus;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.control.ControlClient;
+import dev.leasehold.transport.machine.Ports;
 import dev.leasehold.transport.netty.NettyEventLoop;
 import dev.leasehold.transport.netty.NettyNetwork;
 import dev.leasehold.transport.netty.NodeCredentials;
 import dev.leasehold.worker.lease.LeaseRenewer;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,11 +49,8 @@ class StorePartitionTest {
   private boolean areTicksPaused;
 
   private void startCluster(String... names) throws Exception {
-    // The sockets stay open until the proxy has chosen its own ports.
-    List<ServerSocket> reservations = new ArrayList<>();
     for (String name : names) {
-      reservations.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
-      addresses.put(name, "127.0.0.1:" + reservations.getLast().getLocalPort());
+      addresses.put(name, "127.0.0.1:" + Ports.reservePort());
       namesByAddress.put(addresses.get(name), name);
     }
     List<NettyNetwork> networks = Stream.of(names).map(this::createNetwork).toList();
@@ -64,7 +60,6 @@ class StorePartitionTest {
       StoreNodeConfig config =
           new StoreNodeConfig(
               name, directory.resolve(name), "test", 2, addresses, addresses.get(name), null, true);
-      reservations.get(index).close();
       nodes.add(
           StoreNode.start(
               config, networks.get(index), new SimpleMeterRegistry(), fatalErrors::add));

@@ -5,8 +5,8 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.leasehold.admin.client.AdminClient;
 import dev.leasehold.admin.cluster.LocalCluster;
 import dev.leasehold.admin.cluster.LocalNode;
-import dev.leasehold.admin.cluster.Ports;
 import dev.leasehold.transport.machine.Polling;
+import dev.leasehold.transport.machine.Ports;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -29,7 +29,7 @@ record PrometheusProcess(Process process, URI url) implements AutoCloseable {
         scrape_configs: [{job_name: leasehold, static_configs: [{targets: %s}]}]
         """
                 .formatted(rulesFile, targets));
-    String address = LocalNode.HOST + ":" + Ports.reserveRange(1);
+    String address = LocalNode.HOST + ":" + Ports.reservePort();
     Path logFile = directory.resolve("prometheus.log");
     Process process =
         new ProcessBuilder(

@@ -7,8 +7,7 @@ import dev.leasehold.transport.Connection;
 import dev.leasehold.transport.clocked.ClockedAcceptor;
 import dev.leasehold.transport.clocked.ClockedNetwork;
 import dev.leasehold.transport.clocked.FrameClock;
-import java.net.InetAddress;
-import java.net.ServerSocket;
+import dev.leasehold.transport.machine.Ports;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,10 +43,7 @@ class ClockedSocketTest {
     CredentialFiles.createSecret(directory);
     CredentialFiles.createCertificates(directory, List.of("127.0.0.1"), 1);
     NettyNetwork network = new NettyNetwork(NodeCredentials.load(directory), false, Map.of());
-    String address;
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      address = "127.0.0.1:" + socket.getLocalPort();
-    }
+    String address = "127.0.0.1:" + Ports.reservePort();
     NettyEventLoop storeLoop = createLoop();
     NettyEventLoop sequencer = createLoop();
     FrameClock clock = new FrameClock(System::nanoTime);

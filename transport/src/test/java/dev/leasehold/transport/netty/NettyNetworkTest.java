@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.leasehold.transport.Connection;
 import dev.leasehold.transport.InputBudget;
+import dev.leasehold.transport.machine.Ports;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -64,11 +64,9 @@ class NettyNetworkTest {
   }
 
   @BeforeEach
-  void findFreePort() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      port = socket.getLocalPort();
-      address = "127.0.0.1:" + port;
-    }
+  void reservePort() {
+    port = Ports.reservePort();
+    address = "127.0.0.1:" + port;
   }
 
   @AfterEach
