@@ -14,6 +14,7 @@ import dev.leasehold.cli.admin.PromoteCommand;
 import dev.leasehold.cli.admin.QuarantineCommand;
 import dev.leasehold.cli.admin.ReleasesCommand;
 import dev.leasehold.cli.admin.RollbackCommand;
+import dev.leasehold.cli.admin.ShardCommand;
 import dev.leasehold.cli.admin.TicksCommand;
 import dev.leasehold.cli.admin.TokenCommand;
 import dev.leasehold.cli.admin.TopCommand;
@@ -69,6 +70,7 @@ import picocli.CommandLine.Command;
       HandlersCommand.class,
       TokenCommand.class,
       NodeCommands.class,
+      ShardCommand.class,
       ImportCommand.class,
       ExportCommand.class,
       BackupCommand.class,

@@ -106,6 +106,20 @@ public record ShardMap(long version, List<Range> ranges, boolean usesPartitionKe
     return Stream.concat(getShardIds().stream(), Stream.of(Frame.CONTROL_GROUP_ID)).toList();
   }
 
+  /** Returns the first and last hash of each range of {@code shardId}, in hexadecimal. */
+  public List<String> formatRanges(int shardId) {
+    return IntStream.range(0, ranges.size())
+        .filter(index -> ranges.get(index).shardId() == shardId)
+        .mapToObj(
+            index ->
+                "%08x-%08x"
+                    .formatted(
+                        ranges.get(index).firstHash(),
+                        (index + 1 < ranges.size() ? ranges.get(index + 1).firstHash() : HASH_LIMIT)
+                            - 1))
+        .toList();
+  }
+
   public int getShardCount() {
     return getShardIds().size();
   }

@@ -50,6 +50,10 @@ final class StatusRoutes {
   void register(Routes routes) {
     routes.addAdmin("GET", "/v1/admin/status", _ -> RouteResponse.json(describeCluster()));
     routes.addAdmin("GET", "/v1/admin/statistics", _ -> RouteResponse.json(aggregateStatistics()));
+    routes.addAdmin(
+        "GET",
+        "/v1/admin/shards",
+        _ -> RouteResponse.json(ShardLoads.describeShards(cluster, describeCluster())));
     routes.addAdmin("GET", "/v1/admin/idle", _ -> RouteResponse.json(checkIdle()));
   }
 
@@ -94,6 +98,7 @@ final class StatusRoutes {
     for (int shardId = 0; shardId < responses.size(); shardId++) {
       ShardResponse response = responses.get(shardId).join();
       ObjectNode row = shardRows.addObject().put("id", shardId);
+      cluster.getShardMap().formatRanges(shardId).forEach(row.putArray("ranges")::add);
       describeGroup(row, shardId, response instanceof ShardResponse.Status, nodes);
       cells.describeShard(row, shardId, response);
       if (response instanceof ShardResponse.Status shard) {

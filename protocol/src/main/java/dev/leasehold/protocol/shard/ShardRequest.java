@@ -264,4 +264,8 @@ public sealed interface ShardRequest {
   /** Asks a shard that is being upgraded for its next chunks to {@code targetShardId}. */
   @Tag(101)
   record ReadOutbox(int targetShardId, long firstSequence) implements ShardRequest {}
+
+  /** Is answered after the shard has measured its load for one second. */
+  @Tag(102)
+  record MeasureLoad() implements ShardRequest {}
 }

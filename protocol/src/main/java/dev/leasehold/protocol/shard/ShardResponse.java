@@ -149,4 +149,9 @@ public sealed interface ShardResponse {
   /** {@code chunks} is empty at the end of the outbox. */
   @Tag(101)
   record OutboxPage(List<ChannelMessage.Chunk> chunks) implements ShardResponse {}
+
+  /** {@code largePartitions} has the number of active objects by partition key, largest first. */
+  @Tag(102)
+  record Load(long activeObjectCount, long recordsPerSecond, Map<String, Long> largePartitions)
+      implements ShardResponse {}
 }

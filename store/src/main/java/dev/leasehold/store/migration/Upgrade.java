@@ -1,7 +1,6 @@
 package dev.leasehold.store.migration;
 
 import dev.leasehold.protocol.ShardMap;
-import dev.leasehold.protocol.control.ControlRequest;
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.store.StoreNodeConfig;
@@ -12,13 +11,16 @@ import dev.leasehold.store.replication.StoppedReplica;
 import dev.leasehold.store.storage.CorruptDataException;
 import dev.leasehold.store.storage.DurableFiles;
 import dev.leasehold.transport.ClusterRouter;
+import dev.leasehold.transport.machine.Polling;
 import dev.leasehold.transport.netty.NettyEventLoop;
 import dev.leasehold.transport.netty.NettyNetwork;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,14 +28,14 @@ import org.slf4j.LoggerFactory;
 /** Runs an {@link UpgradeCheck} before a store node opens data of an earlier format. */
 public final class Upgrade {
   private static final Logger LOGGER = LoggerFactory.getLogger(Upgrade.class);
-  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration LOG_INTERVAL = Duration.ofSeconds(10);
 
   private Upgrade() {}
 
   /**
    * Returns when the node may start. Until then the earlier version can still open its data. A node
-   * that cannot read the releases itself waits until the control group runs, which shows that a
-   * majority of its replicas have passed the check.
+   * that cannot read the releases itself waits until another store node runs, and so has passed the
+   * check. It must not wait for the control group, which may need its report to start.
    */
   public static void checkDataDirectory(
       StoreNodeConfig config, NettyNetwork network, UpgradeCheck check) throws IOException {
@@ -43,8 +45,8 @@ public final class Upgrade {
     StoredReleases releases = readReleases(config);
     if (releases != null) {
       check.checkReleases(releases);
-    } else if (config.storeAddresses().size() > 1) {
-      awaitControlGroup(config, network);
+    } else {
+      awaitPeer(config, network);
     }
   }
 
@@ -87,19 +89,22 @@ public final class Upgrade {
     return StoredReleases.decodeEntries(entries);
   }
 
-  private static void awaitControlGroup(StoreNodeConfig config, NettyNetwork network) {
-    byte[] request = ControlRequest.CODEC.encode(new ControlRequest.GetConfiguration());
+  private static void awaitPeer(StoreNodeConfig config, NettyNetwork network) throws IOException {
+    Map<String, String> addresses = new HashMap<>(config.storeAddresses());
+    DataDirectory.readMembers(config.dataDirectory()).stream()
+        .filter(member -> !member.isRemoved())
+        .forEach(member -> addresses.putIfAbsent(member.name(), member.address()));
+    addresses.remove(config.name());
+    if (addresses.isEmpty()) {
+      return;
+    }
     try (NettyEventLoop loop = new NettyEventLoop("upgrade");
-        ClusterRouter router =
-            new ClusterRouter(loop, network, List.copyOf(config.storeAddresses().values()))) {
+        ClusterRouter router = new ClusterRouter(loop, network, List.copyOf(addresses.values()))) {
       router.acceptProvisionalMap();
       router.start();
       do {
-        LOGGER.info("Waiting for the store nodes of the control group to be upgraded");
-      } while (!router
-          .sendRequest(Frame.CONTROL_GROUP_ID, request, REQUEST_TIMEOUT)
-          .handle((_, error) -> error == null)
-          .join());
+        LOGGER.info("Waiting for a store node with a replica of the control group to be upgraded");
+      } while (!Polling.waitUntil(LOG_INTERVAL, () -> router.getCluster() != null));
     }
   }
 }

@@ -260,6 +260,12 @@ public final class DataDirectory implements AutoCloseable {
     return identity != null && identity.formatVersion() < FormatVersions.BASE_VERSION;
   }
 
+  /** Returns the saved members of the stopped node in {@code root}. */
+  public static List<StoreMember> readMembers(Path root) throws IOException {
+    Identity identity = readIdentity(root);
+    return identity == null ? List.of() : identity.members();
+  }
+
   /** Returns the directory of a replica of the stopped node in {@code root}. */
   public static Path resolveReplicaDirectory(Path root, int groupId) {
     return root.resolve(GROUPS_DIRECTORY).resolve(formatGroupName(groupId));

@@ -20,8 +20,6 @@ import dev.leasehold.transport.netty.NettyEventLoop;
 import dev.leasehold.transport.netty.NettyNetwork;
 import dev.leasehold.transport.netty.NodeCredentials;
 import java.io.IOException;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -307,6 +305,7 @@ final class StoredFormatClusterTest {
 
     assertThat(runCommand(cluster, "handlers", "list").requireJson().findValues("method"))
         .isEmpty();
+    assertThat(client.get("/v1/admin/shards").path("usesPartitionKeys").asBoolean()).isTrue();
     // There are gates on every shard, so the messages cover both kinds of channel.
     for (int index = 0; index < GATE_COUNT; index++) {
       JsonNode received = client.inspect("gate/" + index).at("/state/received");
@@ -526,32 +525,11 @@ final class StoredFormatClusterTest {
             .toArray());
   }
 
-  /**
-   * Takes the store's files and the cluster ID from the archive, and keeps the free ports of the
-   * new cluster.
-   */
   private void extractDataDirectory(Path archive) throws IOException {
-    extractPath(archive, "store-1");
-    try (FileSystem zip = FileSystems.newFileSystem(archive)) {
-      String clusterId =
-          new ObjectMapper()
-              .readTree(Files.readString(zip.getPath("cluster.json")))
-              .path("clusterId")
-              .asText();
-      Path layout = directory.resolve("cluster.json");
-      Files.writeString(
-          layout,
-          Files.readString(layout).replace(LocalCluster.open(directory).getClusterId(), clusterId));
-    }
+    StoredFixtures.extractDataDirectory(archive, directory);
   }
 
   private Path extractPath(Path archive, String name) throws IOException {
-    try (FileSystem zip = FileSystems.newFileSystem(archive);
-        Stream<Path> paths = Files.walk(zip.getPath(name))) {
-      for (Path source : paths.toList()) {
-        Files.copy(source, directory.resolve(source.toString()));
-      }
-    }
-    return directory.resolve(name);
+    return StoredFixtures.extractPath(archive, name, directory);
   }
 }

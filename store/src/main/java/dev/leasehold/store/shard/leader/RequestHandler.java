@@ -143,6 +143,7 @@ final class RequestHandler {
       case ShardRequest.ReadCutRuntimeRecords read -> cuts.readRuntimeRecords(read, callback);
       case ShardRequest.ReadCutSegmentWrites read -> cuts.readSegmentWrites(read, callback);
       case ShardRequest.FindQueuedRequest find -> cuts.findQueuedRequest(find, callback);
+      case ShardRequest.MeasureLoad _ -> LoadMeasurement.measureLoad(term, state, callback);
       case ShardRequest.GetUpgradeReport _, ShardRequest.ReadOutbox _ ->
           callback.accept(
               new ShardResponse.Failure(

@@ -52,22 +52,11 @@ class OutboxTest {
   @CsvSource({"2, 0 1 2 3 4 5 6 7", "3, 0 3 4 7", "5, 0 3 4 7"})
   void chunkEndsWhenFullOrWithItsEntryAndAfterEachSendOfAnEarlierFormat(
       int formatVersion, String expectedSequences) {
-    var context =
-        new ShardContext(
-            0,
+    ShardContext context =
+        createContext(
             formatVersion < 5
                 ? ShardMap.createProvisional(ReplicaPair.SHARD_COUNT)
-                : ShardMap.createUniform(ReplicaPair.SHARD_COUNT, false),
-            null,
-            Runnable::run,
-            null,
-            null,
-            () -> 1L << 30,
-            () -> false,
-            () -> Long.MAX_VALUE,
-            () -> false,
-            new OutputBudget(1L << 31),
-            InputBudget.createUnlimited());
+                : ShardMap.createUniform(ReplicaPair.SHARD_COUNT, false));
     try (Shard shard = UpgradingShard.openShard(context, storage.createView())) {
       applyEntry(
           shard,
@@ -81,6 +70,32 @@ class OutboxTest {
               listChunks(shard.getState().outboxes[1]).stream()
                   .map(entry -> Long.toString(entry.chunk().firstSequence())))
           .containsExactly(expectedSequences.split(" "));
+    }
+  }
+
+  @Test
+  void entryThatWasPreparedUnderAnEarlierMapIsRoutedByTheCurrentOne() {
+    ShardMap swapped =
+        new ShardMap(
+            2,
+            List.of(new ShardMap.Range(0, 1), new ShardMap.Range(ShardMap.HASH_LIMIT / 2, 0)),
+            false);
+    try (Shard shard =
+        new Shard(createContext(ShardMap.createUniform(2, false)), storage.createView())) {
+      applyEntry(
+          shard,
+          Command.Entry.FORMAT_VERSION,
+          new Command.Register("worker"),
+          new Command.Acquire(1, List.of(SENDER)));
+      Runnable prepared =
+          shard.prepareEntry(
+              Command.Entry.CODEC.encode(
+                  new Command.Entry(Command.Entry.FORMAT_VERSION, List.of(createBatch(1)))));
+      new StateEditor(shard.getState()).setShardMap(swapped);
+      prepared.run();
+
+      assertThat(shard.getState().getOutboxSize()).isZero();
+      assertThat(shard.getState().messages.getCount()).isEqualTo(2);
     }
   }
 
@@ -151,6 +166,22 @@ class OutboxTest {
           (key, _) -> keys.add(key));
       assertThat(keys).isEmpty();
     }
+  }
+
+  private static ShardContext createContext(ShardMap shardMap) {
+    return new ShardContext(
+        0,
+        shardMap,
+        null,
+        Runnable::run,
+        null,
+        null,
+        () -> 1L << 30,
+        () -> false,
+        () -> Long.MAX_VALUE,
+        () -> false,
+        new OutputBudget(1L << 31),
+        InputBudget.createUnlimited());
   }
 
   private static void applyEntry(Shard shard, int formatVersion, Command... commands) {
