@@ -54,7 +54,8 @@ try {
   await sleep(6000);
   /** @type {{name: string, pid: number}[]} */
   const nodes = JSON.parse(runCommand("cluster", "status", "--json")).nodes;
-  const killNode = (/** @type {string} */ name) => process.kill(Number(nodes.find((node) => node.name === name)?.pid), "SIGKILL");
+  const killNode = (/** @type {string} */ name) =>
+    process.kill(Number(nodes.find((node) => node.name === name)?.pid), "SIGKILL");
   const senders = relays.map(sendDeposits);
   await sleep(1000);
   // store-1 misses committed entries, and store-3 has uncommitted ones of the shards that it leads.
@@ -75,7 +76,9 @@ try {
   }
   writeFileSync(join(output, "deposits.json"), JSON.stringify(deposits));
   const archive = join(import.meta.dirname, "fixtures.zip");
-  execFileSync("jar", ["--create", "--no-manifest", "--file", archive, "cluster.json", "deposits.json", ...groups], { cwd: output });
+  execFileSync("jar", ["--create", "--no-manifest", "--file", archive, "cluster.json", "deposits.json", ...groups], {
+    cwd: output,
+  });
 } finally {
   runCommand("cluster", "down");
   rmSync(output, { recursive: true });

@@ -74,6 +74,7 @@ final class ClusterStatusCommand implements Callable<Integer> {
     return Table.format(
         rows,
         "id",
+        "ranges",
         "leader",
         "replicas",
         "objectCount",
