@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LogFetcher {
   private static final int MAX_OPEN_REQUESTS_PER_STORE = 2;
-  private static final int MAX_LOGS_PER_REQUEST = 64;
+  private static final int MAX_LOGS_PER_REQUEST = 256;
   private static final long MAX_REQUEST_BYTES = 1 << 20;
 
   // After this time another replica is asked too, and the first answer is used.

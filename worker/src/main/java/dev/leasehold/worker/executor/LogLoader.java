@@ -1,5 +1,7 @@
 package dev.leasehold.worker.executor;
 
+import dev.leasehold.transport.FailoverTimeline;
+import java.util.EnumMap;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.object.log.ObjectLog;
@@ -49,7 +51,10 @@ final class LogLoader implements LogFetcher.Receiver {
   private final CopyPreparer preparer;
   private final HeapGuard guard;
 
-  /** By object ID. */
+  /** Only that of failovers is exported. The others keep the same machine code valid for all. */
+private final Map<Purpose, FailoverTimeline<FailoverStep>> timelines = new EnumMap<>(Purpose.class);
+
+/** By object ID. */
   private final Map<String, Load> loads = new HashMap<>();
 
   // The content of the next report to the leader.
@@ -127,6 +132,9 @@ final class LogLoader implements LogFetcher.Receiver {
     fetcher = new LogFetcher(context, shardId, this);
     preparer = new CopyPreparer(context, clock, scheduler, releases);
     guard = context.memory()::requireHeap;
+for (Purpose purpose : Purpose.values()) {
+timelines.put(purpose, purpose == Purpose.FAILOVER ? context.metrics().timeline : new FailoverTimeline<>(FailoverStep.class));
+}
   }
 
   LogFetcher getFetcher() {
@@ -513,8 +521,6 @@ final class LogLoader implements LogFetcher.Receiver {
   }
 
   private void markFailoverStep(Purpose purpose, FailoverStep step) {
-    if (purpose == Purpose.FAILOVER) {
-      context.metrics().timeline.markStep(step, clock.getWallTimeMillis());
-    }
+    requireNonNull(timelines.get(purpose)).markStep(step, clock.getWallTimeMillis());
   }
 }

@@ -32,7 +32,10 @@ final class LeaseMonitor {
   private static final long CONFIRMATION_INTERVAL_MILLIS = 100;
   private static final long CHECK_INTERVAL_MILLIS = 20;
 
-  /** An interval between checks that is longer than this is a stall of the leader. */
+  /** While the lease of a disconnected worker runs out, its objects wait for the next check. */
+private static final long URGENT_CHECK_INTERVAL_NANOS = 3_000_000;
+
+/** An interval between checks that is longer than this is a stall of the leader. */
   private static final long MAX_CHECK_INTERVAL_NANOS = 60_000_000L;
 
   /** Above 500 workers, leases grow so that renewals stay at 5,000 a second. */
@@ -63,6 +66,7 @@ final class LeaseMonitor {
   private long partitionGraceEndNanos;
 
   private boolean hasTransferredLeadership;
+private boolean isUrgentCheckScheduled;
 
   /** Permits leases of {@code leaseNanos} that end by {@code endNanos}. */
   private record Confirmation(
@@ -112,7 +116,15 @@ final class LeaseMonitor {
     return Leader.LinkHandler.NO_TASK;
   }
 
-  void removeTimer(Registration registration) {
+  /** Checks the leases soon, instead of at the next regular time. */
+void requestCheck() {
+if (!isUrgentCheckScheduled) {
+isUrgentCheckScheduled = true;
+term.schedule(URGENT_CHECK_INTERVAL_NANOS, () -> { isUrgentCheckScheduled = false; checkLeases(); });
+}
+}
+
+void removeTimer(Registration registration) {
     timers.remove(registration.id);
   }
 
@@ -258,7 +270,7 @@ final class LeaseMonitor {
             registration.workerName,
             registration.objects.size());
         failovers.expireRegistration(registration);
-      }
+} else if (timer.isDisconnected() && !timer.isExpiring()) { requestCheck(); }
     }
   }
 

@@ -194,7 +194,8 @@ public final class HeaderTable {
   }
 
   int getFailureCount(int handle) {
-    return hasAnyFlag(handle, HAS_FAILURES) ? (int) getCold(handle, FAILURE_COUNT) : 0;
+    // See updateFailureCount for why it has no branch.
+return (getHalf(handle, FLAGS) & HAS_FAILURES) / HAS_FAILURES * (int) getCold(handle, FAILURE_COUNT);
   }
 
   void setFailureCount(int handle, int failureCount) {
