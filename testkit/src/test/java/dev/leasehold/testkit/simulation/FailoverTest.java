@@ -30,6 +30,7 @@ class FailoverTest {
         methods: {
           fill(ctx, { length }) { ctx.state.text = "x".repeat(length); return ctx.state.count = 0; },
           increment(ctx) { return ++ctx.state.count; },
+          stop: (ctx) => ctx.stopTicks(),
           async incrementTwice(ctx, target) {
             const first = ++ctx.state.count;
             await ctx.call(target, "increment");
@@ -282,6 +283,56 @@ class FailoverTest {
 
     assertThat(listObjects(VICTIM)).isEmpty();
     assertThat(listObjects("worker-4")).hasSizeBetween(200, 450);
+  }
+
+  @Test
+  void givesNoFailoverToAColdWorkerAmongWarmOnes() {
+    createObjects(400, 10);
+    cluster.runFor(Duration.ofSeconds(30));
+    cluster.startNode("worker-4");
+    cluster.runFor(Duration.ofSeconds(3));
+    List<String> objectIds = listObjects(VICTIM);
+    cluster.killNode(VICTIM);
+
+    incrementAll(objectIds);
+
+    assertThat(listObjects("worker-4")).isNotEmpty().doesNotContainAnyElementsOf(objectIds);
+  }
+
+  @Test
+  void preparesIdleObjectsButGrantsThemOnlyForACall() {
+    createObjects(40, 100_000);
+    List<String> objectIds = stopTicks(listObjects(VICTIM));
+    cluster.killNode(VICTIM);
+    cluster.runFor(Duration.ofMillis(600));
+    assertThat(cluster.listObjects(ShardRequest.ObjectFilter.ACTIVE))
+        .hasSize(40 - objectIds.size());
+
+    long sentBytes = cluster.network.getSentBytes();
+    assertThat(incrementAll(objectIds)).containsOnly("1");
+
+    assertThat(cluster.network.getSentBytes() - sentBytes)
+        .as("bytes after the calls")
+        .isLessThan(2_000L * objectIds.size());
+  }
+
+  @Test
+  void forgetsTheFailoverOfAnObjectThatWritesNothingAfterIt() {
+    createObjects(40, 10);
+    List<String> objectIds = stopTicks(listObjects(VICTIM));
+    cluster.killNode(VICTIM);
+    incrementAll(objectIds);
+
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(cluster.listObjects(ShardRequest.ObjectFilter.ACTIVE))
+        .hasSize(40)
+        .allMatch(object -> object.header().failureCount() == 0);
+  }
+
+  private List<String> stopTicks(List<String> objectIds) {
+    objectIds.forEach(objectId -> awaitResult(cluster.submitCall(objectId, "stop", "{}")));
+    return objectIds;
   }
 
   @Test

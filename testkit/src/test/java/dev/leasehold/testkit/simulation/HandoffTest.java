@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** An object moves while clients write to it, and while its workers and its leader fail. */
 class HandoffTest {
@@ -94,10 +93,9 @@ class HandoffTest {
             /* checksState= */ true));
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {10, LARGE_BYTES})
-  void readsOnlyTheTailAfterTheRelease(int stateBytes) {
-    createObject(stateBytes);
+  @Test
+  void readsOnlyTheTailOfALargeLog() {
+    createObject(LARGE_BYTES);
     CompletableFuture<ObjectReply> sleeper = submitCall("sleep", "{\"millis\":3000}");
     startWrites("append");
     CompletableFuture<ShardResponse> move = requestMove(DESTINATION);

@@ -341,6 +341,56 @@ class MutationTest {
         Map.of("version == position.version()", "true"));
   }
 
+  @ParameterizedTest(name = "{0}: {2}")
+  @CsvSource(
+      delimiter = '#',
+      textBlock =
+          """
+          readsOnlyTheTailOfALargeLog # bytes in the pause # LogServer # log.baseVersion() > 0 # false
+          replaysSuspendedHandlersWhileTheSourceRuns # preparation # CopyPreparer # !log.isHandlerSnapshotRequested() # false
+          replaysSuspendedHandlersWhileTheSourceRuns # longest call # LogLoader # load.needsAnotherRead() # false
+          """)
+  void detectsLongPauseOfAHandoff(
+      String testMethod, String expectedMessage, String className, String rule, String defect)
+      throws Exception {
+    assertTestFails(
+        HandoffTest.class,
+        testMethod,
+        expectedMessage,
+        findSource(className),
+        Map.of(rule, defect));
+  }
+
+  @Test
+  void detectsTailOfALogThatWasCut() throws Exception {
+    assertTestFails(
+        HandoffTest.class,
+        "readsTheLogAgainIfASnapshotHasCutIt",
+        "",
+        SHARD + "state/HeaderTable.java",
+        Map.of("setLogStartVersion(handle, getVersion(handle));", ""));
+  }
+
+  @Test
+  void detectsIdleObjectsWithoutACopy() throws Exception {
+    assertTestFails(
+        FailoverTest.class,
+        "preparesIdleObjectsButGrantsThemOnlyForACall",
+        "bytes after the calls",
+        SHARD + "leader/Failovers.java",
+        Map.of("/* includesIdle= */ true", "false"));
+  }
+
+  @Test
+  void detectsFailureCountThatOutlastsTheRecovery() throws Exception {
+    assertTestFails(
+        FailoverTest.class,
+        "forgetsTheFailoverOfAnObjectThatWritesNothingAfterIt",
+        "failureCount=1",
+        WORKER + "executor/CrashLoopDetector.java",
+        Map.of("turn.group.writeHeaderRecord(activation);", ""));
+  }
+
   @Test
   void detectsLogsThatTheLeaderSends() throws Exception {
     assertTestFails(
@@ -673,7 +723,7 @@ class MutationTest {
   }
 
   private static String findSource(String className) {
-    return Stream.of(SHARD + "state/", SHARD + "leader/", WORKER + "executor/")
+    return Stream.of(SHARD, SHARD + "state/", SHARD + "leader/", WORKER + "executor/")
         .map(directory -> directory + className + ".java")
         .filter(path -> Files.exists(Path.of(System.getProperty("leasehold.home"), path)))
         .findFirst()

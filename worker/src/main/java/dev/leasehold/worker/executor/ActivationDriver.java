@@ -108,8 +108,8 @@ final class ActivationDriver implements Scheduler.Tasks {
 
   @Override
   public void runScheduledWork(Activation activation) {
-// The inputs that have waited for a load do not wait again, behind those of other objects.
- visitActivation(activation, !activation.isLoaded() && activation.mailbox.hasRunnableInput());
+    // The inputs that have waited for a load do not wait again, behind those of other objects.
+    visitActivation(activation, !activation.isLoaded() && activation.mailbox.hasRunnableInput());
   }
 
   private void visitActivation(Activation activation, boolean isForInputs) {

@@ -115,16 +115,21 @@ final class CrashLoopDetector {
 
   private void scheduleRecoveryEnd(Activation activation) {
     context.getLoop().schedule(RECOVERY_NANOS, () -> endRecovery(activation));
-}
+  }
 
-/** An object without ticks may write no further record, and a later expiry would count as its second in a row. */
-private void endRecovery(Activation activation) {
-activation.endRecovery();
-if (!activation.isDiscarded() && !activation.isTicking() && activation.registration.canRunTurns()) {
-turn.group.writeHeaderRecord(activation);
-scheduler.requestSlice();
-}
-}
+  /**
+   * An object without ticks may write no further record, and a later expiry would count as its
+   * second in a row.
+   */
+  private void endRecovery(Activation activation) {
+    activation.endRecovery();
+    if (!activation.isDiscarded()
+        && !activation.isTicking()
+        && activation.registration.canRunTurns()) {
+      turn.group.writeHeaderRecord(activation);
+      scheduler.requestSlice();
+    }
+  }
 
   /** Returns whether {@code activation} may run script. If not, it is woken when it may. */
   boolean admitTurn(Activation activation) {

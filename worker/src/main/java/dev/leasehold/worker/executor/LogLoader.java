@@ -1,7 +1,5 @@
 package dev.leasehold.worker.executor;
 
-import dev.leasehold.transport.FailoverTimeline;
-import java.util.EnumMap;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.object.log.ObjectLog;
@@ -13,8 +11,10 @@ import dev.leasehold.protocol.shard.ReplicaMessage.LogRequest;
 import dev.leasehold.protocol.shard.WorkerMessage;
 import dev.leasehold.protocol.shard.WorkerMessage.Purpose;
 import dev.leasehold.script.HeapGuard;
+import dev.leasehold.transport.FailoverTimeline;
 import dev.leasehold.transport.Link;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,9 +52,10 @@ final class LogLoader implements LogFetcher.Receiver {
   private final HeapGuard guard;
 
   /** Only that of failovers is exported. The others keep the same machine code valid for all. */
-private final Map<Purpose, FailoverTimeline<FailoverStep>> timelines = new EnumMap<>(Purpose.class);
+  private final Map<Purpose, FailoverTimeline<FailoverStep>> timelines =
+      new EnumMap<>(Purpose.class);
 
-/** By object ID. */
+  /** By object ID. */
   private final Map<String, Load> loads = new HashMap<>();
 
   // The content of the next report to the leader.
@@ -132,9 +133,13 @@ private final Map<Purpose, FailoverTimeline<FailoverStep>> timelines = new EnumM
     fetcher = new LogFetcher(context, shardId, this);
     preparer = new CopyPreparer(context, clock, scheduler, releases);
     guard = context.memory()::requireHeap;
-for (Purpose purpose : Purpose.values()) {
-timelines.put(purpose, purpose == Purpose.FAILOVER ? context.metrics().timeline : new FailoverTimeline<>(FailoverStep.class));
-}
+    for (Purpose purpose : Purpose.values()) {
+      timelines.put(
+          purpose,
+          purpose == Purpose.FAILOVER
+              ? context.metrics().timeline
+              : new FailoverTimeline<>(FailoverStep.class));
+    }
   }
 
   LogFetcher getFetcher() {

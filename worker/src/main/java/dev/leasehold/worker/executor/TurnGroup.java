@@ -231,15 +231,15 @@ final class TurnGroup {
   }
 
   /** Appends a record that restates the header and has no data, as a group of its own. */
-void writeHeaderRecord(Activation target) {
-begin(target);
-appendRecord(getCurrent(), 0);
-target.registration.completeGroup();
-reset();
-}
+  void writeHeaderRecord(Activation target) {
+    begin(target);
+    appendRecord(getCurrent(), 0);
+    target.registration.completeGroup();
+    reset();
+  }
 
-/**
- * Forgets a group in which the current member has failed. The memory of the other members has
+  /**
+   * Forgets a group in which the current member has failed. The memory of the other members has
    * effects of the unsaved turns, so they are reloaded.
    */
   void discard() {

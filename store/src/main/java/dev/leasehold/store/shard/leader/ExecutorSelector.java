@@ -102,12 +102,31 @@ final class ExecutorSelector {
     return new Selection(waitingCount, source);
   }
 
+  /**
+   * As {@link #beginSelection(long)}, for the objects of a failed executor. They all wait, and a
+   * cold JVM would be the last to finish, so it gets none if most executors are warm.
+   */
+  Selection beginFailoverSelection(long waitingCount) {
+    Selection selection = new Selection(waitingCount, null);
+    int warmCount = 0;
+    int coldCount = 0;
+    for (WorkerSession session : sessions) {
+      if (selection.canTakeObject(session)) {
+        warmCount += selection.isCold(session) ? 0 : 1;
+        coldCount += selection.isCold(session) ? 1 : 0;
+      }
+    }
+    selection.skipsColdExecutors = warmCount > coldCount;
+    return selection;
+  }
+
   /** Valid during one task of the sequencer. */
   final class Selection {
     private final long nowNanos = term.loop.getNanoTime();
     private final int groupSize;
     private final boolean isBulk;
     private final @Nullable WorkerSession source;
+    private boolean skipsColdExecutors;
     private @Nullable WorkerSession groupSession;
     private int remainingCount;
 
@@ -171,17 +190,21 @@ final class ExecutorSelector {
     /** The upper half of the result is the first criterion, and the lower half the second. */
     private long computeCost(WorkerSession session, boolean needsIdleExecutor) {
       if (needsIdleExecutor) {
-        long rank =
-            session.recentHeavyCount + (session.isNewerThan(nowNanos - RESTART_NANOS) ? 1L : 0L);
+        long rank = session.recentHeavyCount + (isCold(session) ? 1L : 0L);
         return (rank << Integer.SIZE) + session.loadPermille;
       }
       long excessCount = Math.max(0, session.recentObjectCount + 1 - quota);
       return (excessCount << Integer.SIZE) + session.getObjectCount();
     }
 
+    private boolean isCold(WorkerSession session) {
+      return session.isNewerThan(nowNanos - RESTART_NANOS);
+    }
+
     private boolean canTakeObject(WorkerSession session) {
       return session.isAvailable()
           && !session.equals(source)
+          && !(skipsColdExecutors && isCold(session))
           && !session.isBusy
           && session.hasCredit()
           && (!isBulk

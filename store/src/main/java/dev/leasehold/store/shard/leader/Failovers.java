@@ -19,6 +19,9 @@ import java.util.Set;
 final class Failovers {
   private static final int OBJECTS_PER_STEP = 256;
 
+  /** From an expiry until the successors have run the waiting inputs. */
+  private static final long RECOVERY_NANOS = 1_000_000_000L;
+
   private final LeaderTerm term;
   private final Proposer proposer;
   private final ResentBatchGate batches;
@@ -30,6 +33,8 @@ final class Failovers {
   /** For each suspect, the objects that have no successor yet, the most urgent first. */
   private final Map<Registration, ArrayDeque<StoredObject>> remainingObjects =
       new LinkedHashMap<>();
+
+  private long recoveryEndNanos;
 
   Failovers(
       LeaderTerm term,
@@ -46,6 +51,7 @@ final class Failovers {
     this.selector = selector;
     this.handoffs = handoffs;
     this.placement = placement;
+    recoveryEndNanos = term.loop.getNanoTime();
   }
 
   /** Begins the failover of each new one of {@code suspects}, and cancels all other failovers. */
@@ -83,39 +89,52 @@ final class Failovers {
     proposer.propose(
         new Command.Expire(registration.id),
         _ -> term.markFailoverStep(FailoverStep.EXPIRY_APPLIED));
-    placement.acquireAfterExpiry(orderByUrgency(registration));
+    placement.acquireAfterExpiry(orderByUrgency(registration, /* includesIdle= */ false));
   }
 
   void removeRegistration(Registration registration) {
     remainingObjects.remove(registration);
+    recoveryEndNanos = term.loop.getNanoTime() + RECOVERY_NANOS;
   }
 
-  /** Lists the objects that have work: large and busy ones, then those with an input. */
-  private List<StoredObject> orderByUrgency(Registration suspect) {
+  /** Returns whether executors are preparing copies, or catching up with their objects' work. */
+  boolean isInProgress() {
+    return !remainingObjects.isEmpty() || term.loop.getNanoTime() - recoveryEndNanos < 0;
+  }
+
+  /**
+   * Lists large and busy objects, then those with an input, those with other work, and idle ones.
+   */
+  private List<StoredObject> orderByUrgency(Registration suspect, boolean includesIdle) {
     List<StoredObject> heavy = new ArrayList<>();
     List<StoredObject> withInput = new ArrayList<>();
     List<StoredObject> others = new ArrayList<>();
+    List<StoredObject> idle = new ArrayList<>();
     for (StoredObject object : suspect.objects) {
       boolean hasInput = queues.table.hasInput(object.getHandle());
       if (hasInput || object.hasPendingWork()) {
         (selector.needsIdleExecutor(object) ? heavy : hasInput ? withInput : others).add(object);
+      } else if (includesIdle) {
+        idle.add(object);
       }
     }
     heavy.addAll(withInput);
     heavy.addAll(others);
+    heavy.addAll(idle);
     return heavy;
   }
 
   @SuppressWarnings("ReferenceEquality") // The queue identifies one suspicion.
   private void chooseSuccessors(Registration suspect, ArrayDeque<StoredObject> remaining) {
-    remaining.addAll(orderByUrgency(suspect));
+    // An idle object was used recently, so it may well have a call by the expiry.
+    remaining.addAll(orderByUrgency(suspect, /* includesIdle= */ true));
     term.runSteps(() -> remainingObjects.get(suspect) == remaining && runStep(suspect, remaining));
   }
 
   /** Returns whether objects remain for which an executor may be found. */
   private boolean runStep(Registration suspect, ArrayDeque<StoredObject> remaining) {
     Map<WorkerSession, List<StoredObject>> groups = new LinkedHashMap<>();
-    ExecutorSelector.Selection selection = selector.beginSelection(remaining.size());
+    ExecutorSelector.Selection selection = selector.beginFailoverSelection(remaining.size());
     for (int count = 0; count < OBJECTS_PER_STEP && !remaining.isEmpty(); count++) {
       StoredObject object = remaining.removeFirst();
       // A released object may have been evicted, and then this instance is outdated.

@@ -106,6 +106,15 @@ final class Handoffs extends LeaderTerm.BufferedOutput {
     return findHandoff(object) != null;
   }
 
+  /**
+   * Returns whether {@code object} gets its next owner even without work. After a failover it does
+   * not.
+   */
+  boolean needsOwner(StoredObject object) {
+    Handoff handoff = findHandoff(object);
+    return handoff != null && handoff.reason != Reason.FAILOVER;
+  }
+
   /** Returns whether a destination will return credit. */
   boolean hasHandoffs() {
     return !handoffs.isEmpty();
@@ -219,7 +228,11 @@ final class Handoffs extends LeaderTerm.BufferedOutput {
     if (previous != null) {
       removeHandoff(previous);
     }
-    handoff.deadlineNanos = term.loop.getNanoTime() + WorkerMessage.PREPARATION_TIMEOUT_NANOS;
+    handoff.deadlineNanos =
+        term.loop.getNanoTime()
+            + (handoff.reason == Reason.FAILOVER
+                ? WorkerMessage.COPY_RETENTION_NANOS
+                : WorkerMessage.PREPARATION_TIMEOUT_NANOS);
     handoffs.put(handoff.handle, handoff);
     handoff.destination.incomingCount++;
   }

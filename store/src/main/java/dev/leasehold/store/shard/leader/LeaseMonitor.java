@@ -33,9 +33,9 @@ final class LeaseMonitor {
   private static final long CHECK_INTERVAL_MILLIS = 20;
 
   /** While the lease of a disconnected worker runs out, its objects wait for the next check. */
-private static final long URGENT_CHECK_INTERVAL_NANOS = 3_000_000;
+  private static final long URGENT_CHECK_INTERVAL_NANOS = 3_000_000;
 
-/** An interval between checks that is longer than this is a stall of the leader. */
+  /** An interval between checks that is longer than this is a stall of the leader. */
   private static final long MAX_CHECK_INTERVAL_NANOS = 60_000_000L;
 
   /** Above 500 workers, leases grow so that renewals stay at 5,000 a second. */
@@ -66,7 +66,7 @@ private static final long URGENT_CHECK_INTERVAL_NANOS = 3_000_000;
   private long partitionGraceEndNanos;
 
   private boolean hasTransferredLeadership;
-private boolean isUrgentCheckScheduled;
+  private boolean isUrgentCheckScheduled;
 
   /** Permits leases of {@code leaseNanos} that end by {@code endNanos}. */
   private record Confirmation(
@@ -117,14 +117,19 @@ private boolean isUrgentCheckScheduled;
   }
 
   /** Checks the leases soon, instead of at the next regular time. */
-void requestCheck() {
-if (!isUrgentCheckScheduled) {
-isUrgentCheckScheduled = true;
-term.schedule(URGENT_CHECK_INTERVAL_NANOS, () -> { isUrgentCheckScheduled = false; checkLeases(); });
-}
-}
+  void requestCheck() {
+    if (!isUrgentCheckScheduled) {
+      isUrgentCheckScheduled = true;
+      term.schedule(
+          URGENT_CHECK_INTERVAL_NANOS,
+          () -> {
+            isUrgentCheckScheduled = false;
+            checkLeases();
+          });
+    }
+  }
 
-void removeTimer(Registration registration) {
+  void removeTimer(Registration registration) {
     timers.remove(registration.id);
   }
 
@@ -270,7 +275,9 @@ void removeTimer(Registration registration) {
             registration.workerName,
             registration.objects.size());
         failovers.expireRegistration(registration);
-} else if (timer.isDisconnected() && !timer.isExpiring()) { requestCheck(); }
+      } else if (timer.isDisconnected() && !timer.isExpiring()) {
+        requestCheck();
+      }
     }
   }
 

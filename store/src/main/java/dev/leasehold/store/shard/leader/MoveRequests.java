@@ -23,7 +23,10 @@ final class MoveRequests {
   /** Less than the tolerance of the {@link Rebalancer}, which would undo the moves. */
   private static final double COUNT_TOLERANCE = 0.1;
 
-  /** More objects without an owner mean a failover, which comes before moves to peers. */
+  /**
+   * More objects without an owner mean a restart, which comes before moves to peers, as a failover
+   * does.
+   */
   private static final int MAX_UNOWNED_COUNT = 1_000;
 
   private record PeerRequest(WorkerSession source, StoredObject object, StoredObject peer) {}
@@ -34,6 +37,7 @@ final class MoveRequests {
   private final ExecutorSelector selector;
   private final Handoffs handoffs;
   private final Placement placement;
+  private final Failovers failovers;
   private final List<PeerRequest> peerRequests = new ArrayList<>();
 
   MoveRequests(
@@ -43,7 +47,9 @@ final class MoveRequests {
       AttachedSessions attached,
       ExecutorSelector selector,
       Handoffs handoffs,
-      Placement placement) {
+      Placement placement,
+      Failovers failovers) {
+    this.failovers = failovers;
     this.objects = objects;
     this.queues = queues;
     this.attached = attached;
@@ -113,7 +119,9 @@ final class MoveRequests {
   }
 
   private void completeRound() {
-    if (!peerRequests.isEmpty() && placement.getUnownedCount() <= MAX_UNOWNED_COUNT) {
+    if (!peerRequests.isEmpty()
+        && !failovers.isInProgress()
+        && placement.getUnownedCount() <= MAX_UNOWNED_COUNT) {
       double meanObjectCount =
           attached.listSessions().stream()
               .filter(session -> session.isAvailable() && !session.isBusy)

@@ -195,7 +195,9 @@ public final class HeaderTable {
 
   int getFailureCount(int handle) {
     // See updateFailureCount for why it has no branch.
-return (getHalf(handle, FLAGS) & HAS_FAILURES) / HAS_FAILURES * (int) getCold(handle, FAILURE_COUNT);
+    return (getHalf(handle, FLAGS) & HAS_FAILURES)
+        / HAS_FAILURES
+        * (int) getCold(handle, FAILURE_COUNT);
   }
 
   void setFailureCount(int handle, int failureCount) {
