@@ -59,6 +59,9 @@ On a machine with a load average of 40 to 150 on 32 cores, with all nodes on 8 o
 
 The ranges of the last two rows overlap, so they show no change.
 
+`UpgradeTest` has 24 seeds. Three planted defects failed 16, 16 and 22 of them: not fetching the messages in gaps, numbering the messages of format 4 as format 5 does,
+and leaving the bitmaps out of checkpoints.
+
 ## What went wrong
 
 - A store node without a control replica cannot check the stored releases, so it waits before it converts. It first waited for the control group's leader. But a node
@@ -66,3 +69,5 @@ The ranges of the last two rows overlap, so they show no change.
 - The first manifest with a shard map was read by its format version. A staged copy of an earlier backup keeps that version and has the map, so every such restore failed.
   `StoredFormatClusterTest` found it.
 - The single-node archive of format 4 has no message in an outbox, because a clean stop drains them. `0.4.0-replicas` was therefore killed under load.
+- The cost of sharing the live applier was real at once. A fix after 0.4.0 had changed `ReserveIds` to keep the unused feed of a restored cluster. Replaying an import that 0.4.0 had
+  logged would have dropped the imported feed. No test found it, but a comparison of the appliers with those of 0.4.0. `LegacyCommand.ReserveIds` has the earlier effect.

@@ -10,7 +10,8 @@ import java.util.List;
 
 /**
  * The commands in a shard's log that {@link Command} lacks: those of formats 1 to 4, and those of
- * the upgrade. Entries before the end of the upgrade mix both kinds, whose tags are distinct.
+ * the upgrade. Entries before the end of the upgrade mix both kinds, and a tag of this one takes
+ * precedence.
  */
 sealed interface LegacyCommand {
   Codec<LegacyCommand> CODEC = Codec.of(LegacyCommand.class);
@@ -40,6 +41,10 @@ sealed interface LegacyCommand {
   @Tag(60)
   record Receive(int sourceShardId, List<ChannelMessage.Chunk> chunks, @Added boolean skipsGaps)
       implements LegacyCommand {}
+
+  /** Unlike {@link Command.ReserveIds}, it also replaces the unused feeds of a restored cluster. */
+  @Tag(31)
+  record ReserveIds(List<String> objectIds, boolean isReserved) implements LegacyCommand {}
 
   /** Stands for {@link Command.SkipSequences}. */
   @Tag(103)

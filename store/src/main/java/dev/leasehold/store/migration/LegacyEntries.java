@@ -132,6 +132,12 @@ final class LegacyEntries {
                   receive.envelopes().stream().map(Version2Envelope::toChunk).toList(),
                   /* skipsGaps= */ false));
       case LegacyCommand.Receive receive -> receiveChunks(receive);
+      case LegacyCommand.ReserveIds(List<String> objectIds, boolean isReserved) -> {
+        if (isReserved) {
+          objectIds.forEach(editor::clearUnusedFeed);
+        }
+        applyCommand(new Command.ReserveIds(objectIds, isReserved));
+      }
       case LegacyCommand.RecordDataLoss loss ->
           applyCommand(new Command.SkipSequences(loss.timeMillis()));
       case LegacyCommand.SaveCalls save -> save.calls().forEach(editor::saveCall);

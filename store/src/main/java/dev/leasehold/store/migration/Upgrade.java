@@ -62,6 +62,7 @@ public final class Upgrade {
       return StoppedReplica.readState(
           directory,
           copyDirectory,
+          (_, _) -> {},
           view ->
               new ControlStateMachine(
                   ShardMap.createProvisional(config.shardCount()),

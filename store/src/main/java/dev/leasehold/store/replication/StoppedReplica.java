@@ -3,6 +3,7 @@ package dev.leasehold.store.replication;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import dev.leasehold.store.group.StateMachine;
 import dev.leasehold.store.group.StorageView;
+import dev.leasehold.store.group.StorageWriter;
 import dev.leasehold.store.log.LogRecord;
 import dev.leasehold.store.log.SegmentLog;
 import dev.leasehold.store.storage.CorruptDataException;
@@ -11,6 +12,7 @@ import dev.leasehold.store.storage.GroupDatabase;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -23,10 +25,15 @@ public final class StoppedReplica {
    * to it, including uncommitted entries, and returns the result of {@code reader}.
    *
    * @param copyDirectory an empty directory, which the caller deletes
+   * @param adapter as in {@code GroupHost.adaptStorage}
    * @throws CorruptDataException also if the replica has no snapshot
    */
   public static <M extends StateMachine, T> T readState(
-      Path directory, Path copyDirectory, Function<StorageView, M> factory, Function<M, T> reader)
+      Path directory,
+      Path copyDirectory,
+      BiConsumer<StorageView, StorageWriter> adapter,
+      Function<StorageView, M> factory,
+      Function<M, T> reader)
       throws IOException {
     Path copy = copyDirectory.resolve("replica");
     try (Stream<Path> paths = Files.walk(directory)) {
@@ -45,7 +52,7 @@ public final class StoppedReplica {
             GroupDatabase.open(
                 Files.createDirectory(copyDirectory.resolve("database")), snapshot, options);
         SegmentLog log = SegmentLog.open(copy.resolve("log"), Runnable::run, snapshotIndex);
-        M machine = factory.apply(database.createView(_ -> {}))) {
+        M machine = factory.apply(adaptStorage(database, adapter))) {
       for (long index = snapshotIndex + 1; index <= log.getLastIndex(); index++) {
         LogRecord record = log.readRecord(index);
         if (record == null) {
@@ -58,5 +65,13 @@ public final class StoppedReplica {
       }
       return reader.apply(machine);
     }
+  }
+
+  private static StorageView adaptStorage(
+      GroupDatabase database, BiConsumer<StorageView, StorageWriter> adapter) {
+    try (StorageView view = database.createView(_ -> {})) {
+      database.writeChanges(writer -> adapter.accept(view, writer));
+    }
+    return database.createView(_ -> {});
   }
 }

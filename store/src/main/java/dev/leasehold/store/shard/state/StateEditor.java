@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.shard.CallKey;
+import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.RuntimeRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -54,6 +55,14 @@ public final class StateEditor {
 
   public void addMessage(MessageBatch chunk, int index) {
     state.messages.addMessage(chunk, index);
+  }
+
+  /** Makes {@code objectId} absent if it is an unused feed. A reservation of it must follow. */
+  public void clearUnusedFeed(String objectId) {
+    StoredObject object = state.objects.load(objectId);
+    if (object.hasAnyFlag(ObjectFlags.UNUSED_FEED)) {
+      state.setStatusFlags(object.handle, 0);
+    }
   }
 
   public void setReceivedEnd(int sourceShardId, long endSequence) {
