@@ -41,6 +41,7 @@ import picocli.CommandLine.Option;
     },
     subcommands = {
       CounterBenchCommand.class,
+      ViewBenchCommand.class,
       FeatureBenchCommand.class,
       PlotCommand.class,
       GeneratorCommand.class,
