@@ -63,6 +63,26 @@ test("repeats one call ID, dated by the server, with the original arguments", as
   );
 });
 
+test("watches again after a retryable error or a closed connection, but not after a refusal", async (context) => {
+  const responses = [{ error: { code: "overloaded" } }, undefined, { result: [1], version: 4 }];
+  const refusal = { error: { code: "refused", reason: "not_member" } };
+  const { client, observed } = await connectClient(context, (attempt) =>
+    attempt > 3 ? refusal : responses[attempt - 1],
+  );
+  const args = { page: 1 };
+  const started = client.watch("guild/1", "roster", args);
+  args.page = 2;
+
+  const { value, version } = await started;
+  await assert.rejects(client.watch("guild/1", "roster", args), { reason: "not_member" });
+
+  assert.deepEqual([value, version], [[1], 4]);
+  assert.deepEqual(
+    observed.requests.map((request) => request.args.page),
+    [1, 1, 1, 2],
+  );
+});
+
 test("reports an unknown outcome only if an attempt may have run", async (context) => {
   for (const [firstCode, expected] of [
     ["outcome_unknown", "outcome_unknown"],

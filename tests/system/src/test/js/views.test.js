@@ -86,6 +86,20 @@ test("counts watches among a player's subscriptions", async (context) => {
   assert.deepEqual((await player.watch("guild/quota", "notes")).value, []);
 });
 
+test("ends the watches of a view that passes the CPU limit, and keeps the others", async (context) => {
+  const client = createClient(context);
+  await client.call("guild/endless", "post", { text: "a" });
+  const errors = [];
+  const onError = (error) => errors.push(error);
+  await Promise.all(Array.from({ length: 50 }, () => client.watch("guild/endless", "endless", {}, { onError })));
+  const lastNote = await client.watch("guild/endless", "lastNote");
+
+  await client.call("guild/endless", "post", { text: "b" });
+
+  await waitUntil(() => errors.length === 50 && lastNote.value === "b");
+  for (const error of errors) assert.match(error.message, /^script_error.*CPU/);
+});
+
 test("follows the documented protocol", async (context) => {
   const { socket, messages, sendRequest } = await openSocket(context);
   const post = (id, text) => sendRequest({ id, op: "call", object: "guild/raw", method: "post", args: { text } });

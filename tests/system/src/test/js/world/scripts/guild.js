@@ -18,6 +18,9 @@ export default defineObject({
   views: {
     roster: (ctx) => (ctx.state.members[ctx.caller] ? { members: ctx.state.members } : refuse("not_member")),
     notes: (ctx) => ctx.state.notes,
+    endless(ctx) {
+      while (ctx.state.notes.length > 1);
+    },
     lastNote: (ctx) => ctx.state.notes.at(-1),
   },
   playerAccess: { roster: "any", notes: "any" },

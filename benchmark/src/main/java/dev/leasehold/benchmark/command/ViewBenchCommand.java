@@ -1,31 +1,39 @@
 package dev.leasehold.benchmark.command;
 
-import java.util.concurrent.Callable;
+import dev.leasehold.benchmark.feature.ViewBenchmark;
+import dev.leasehold.cli.OutputOptions;
 import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import dev.leasehold.cli.OutputOptions;
-import dev.leasehold.benchmark.feature.ViewBenchmark;
-import picocli.CommandLine.Command;
 
 /** {@code leasehold bench views}. */
-@Command(name = "views", description = "Measure a guild's calls with and without watchers, and the time to a patch.")
+@Command(
+    name = "views",
+    description = "Measure a guild's calls with and without watchers, and the time to a patch.")
 final class ViewBenchCommand implements Callable<Integer> {
   @Option(
       names = "--members",
       paramLabel = "N",
       defaultValue = "500",
-      description = "Members of the busy guild, each of which watches it. Default: ${DEFAULT-VALUE}.")
+      description =
+          "Members of the busy guild, each of which watches it. Default: ${DEFAULT-VALUE}.")
   private int memberCount;
 
-  @Option(names = "--concurrency", paramLabel = "N", defaultValue = "64", description = "Calls in flight. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--concurrency",
+      paramLabel = "N",
+      defaultValue = "64",
+      description = "Calls in flight. Default: ${DEFAULT-VALUE}.")
   private int concurrency;
 
   @Option(
       names = "--repetitions",
       paramLabel = "N",
       defaultValue = "3",
-      description = "Alternations of unwatched and watched calls for each view. Default: ${DEFAULT-VALUE}.")
+      description =
+          "Alternations of unwatched and watched calls for each view. Default: ${DEFAULT-VALUE}.")
   private int repetitionCount;
 
   @Option(
@@ -44,8 +52,14 @@ final class ViewBenchCommand implements Callable<Integer> {
     BenchSupport.requireInRange("--concurrency", concurrency, 1, 10_000);
     BenchSupport.requireInRange("--repetitions", repetitionCount, 1, 100);
     var options =
-        new ViewBenchmark.Options(memberCount, concurrency, repetitionCount, BenchSupport.parseSeconds("--duration", durationSeconds));
+        new ViewBenchmark.Options(
+            memberCount,
+            concurrency,
+            repetitionCount,
+            BenchSupport.parseSeconds("--duration", durationSeconds));
     return BenchSupport.runOperationBenchmark(
-        sizeOptions, output, (cluster, progress) -> new ViewBenchmark(cluster, options, progress).run());
+        sizeOptions,
+        output,
+        (cluster, progress) -> new ViewBenchmark(cluster, options, progress).run());
   }
 }

@@ -1,31 +1,33 @@
 package dev.leasehold.benchmark.feature;
 
-import java.util.ArrayList;
-import dev.leasehold.client.CallOptions;
-import dev.leasehold.client.CallResult;
+import static java.util.Objects.requireNonNull;
+
 import dev.leasehold.benchmark.access.ClusterApi;
-import dev.leasehold.benchmark.measure.ClusterSampler;
-import dev.leasehold.benchmark.measure.ClusterUsage;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
-import java.time.Duration;
-import java.io.IOException;
-import dev.leasehold.benchmark.load.LatencySummary;
-import dev.leasehold.client.LeaseholdClient;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.leasehold.benchmark.load.Parallel;
-import dev.leasehold.transport.machine.Polling;
-import dev.leasehold.benchmark.measure.Sample;
-import dev.leasehold.benchmark.workload.ScriptResources;
-import java.util.Set;
-import java.util.SplittableRandom;
-import java.util.stream.Stream;
 import dev.leasehold.benchmark.access.TargetCluster;
+import dev.leasehold.benchmark.load.LatencySummary;
+import dev.leasehold.benchmark.load.Parallel;
 import dev.leasehold.benchmark.load.Violations;
 import dev.leasehold.benchmark.load.ZipfDistribution;
-import static java.util.Objects.requireNonNull;
+import dev.leasehold.benchmark.measure.ClusterSampler;
+import dev.leasehold.benchmark.measure.ClusterUsage;
+import dev.leasehold.benchmark.measure.Sample;
+import dev.leasehold.benchmark.workload.ScriptResources;
+import dev.leasehold.client.CallOptions;
+import dev.leasehold.client.CallResult;
+import dev.leasehold.client.LeaseholdClient;
+import dev.leasehold.transport.machine.Polling;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Measures what watchers cost a guild whose calls each change one member, and the time from a call
  * to its patch. Every watcher's final value is compared with a query of the view.
@@ -58,13 +60,20 @@ public final class ViewBenchmark {
     try (LeaseholdClient client = LeaseholdClient.builder(api.getUrls(), api::getToken).build()) {
       Guild busy = new Guild(client, "guild/busy", options.memberCount());
       progress.accept("Warming up");
-      VIEWS.forEach(view -> busy.measureWatched(view, options.memberCount(), options.concurrency(), Duration.ZERO));
+      VIEWS.forEach(
+          view ->
+              busy.measureWatched(
+                  view, options.memberCount(), options.concurrency(), Duration.ZERO));
       rows.clear();
       for (int repetition = 0; repetition < options.repetitionCount(); repetition++) {
         for (String view : VIEWS) {
-          double unwatchedRate = busy.measureCalls("calls, unwatched", options.concurrency(), Duration.ZERO);
-          double rate = busy.measureWatched(view, options.memberCount(), options.concurrency(), Duration.ZERO);
-          progress.accept("The view %s keeps %.0f%% of the calls".formatted(view, 100 * rate / unwatchedRate));
+          double unwatchedRate =
+              busy.measureCalls("calls, unwatched", options.concurrency(), Duration.ZERO);
+          double rate =
+              busy.measureWatched(
+                  view, options.memberCount(), options.concurrency(), Duration.ZERO);
+          progress.accept(
+              "The view %s keeps %.0f%% of the calls".formatted(view, 100 * rate / unwatchedRate));
         }
       }
       for (int memberCount : LATENCY_MEMBER_COUNTS) {
@@ -104,7 +113,8 @@ public final class ViewBenchmark {
       String name = "%s %d x %d".formatted(view, memberCount, watcherCount);
       try (WatcherGroup watchers = new WatcherGroup(api, id, view, watcherCount)) {
         double rate = measureCalls("calls, " + name, concurrency, pause);
-        CallResult expected = client.call(id, view, null, CallOptions.DEFAULTS.withCaller("player/0"));
+        CallResult expected =
+            client.call(id, view, null, CallOptions.DEFAULTS.withCaller("player/0"));
         watchers.waitForVersion(expected.version());
         if (!watchers.computeFinalValues().equals(Set.of(expected.result()))) {
           violations.add("A watcher's value of " + name + " differs from the query's");
@@ -112,16 +122,22 @@ public final class ViewBenchmark {
         var latencies = new LatencySummary.Recorder();
         long byteCount = 0;
         for (WatcherGroup.Arrival update : watchers.listUpdates()) {
-          latencies.recordNanos(update.timeNanos() - requireNonNull(callStartsNanos.get(update.previousVersion() + 1)));
+          latencies.recordNanos(
+              update.timeNanos()
+                  - requireNonNull(callStartsNanos.get(update.previousVersion() + 1)));
           byteCount += update.text().length();
         }
         addRow("patches, " + name, latencies, requireNonNull(usage));
-        progress.accept("A watcher got %d bytes per call".formatted(byteCount / watcherCount / callStartsNanos.size()));
+        progress.accept(
+            "A watcher got %d bytes per call"
+                .formatted(byteCount / watcherCount / callStartsNanos.size()));
         return rate;
       }
     }
 
-    /** Runs a closed loop over members with a Zipf distribution, and returns the calls per second. */
+    /**
+     * Runs a closed loop over members with a Zipf distribution, and returns the calls per second.
+     */
     double measureCalls(String name, int concurrency, Duration pause) {
       callStartsNanos.clear();
       ZipfDistribution members = new ZipfDistribution(memberCount, 1);
@@ -131,8 +147,12 @@ public final class ViewBenchmark {
       Parallel.forEach(
           Stream.generate(seedSource::split).limit(concurrency).toList(),
           random -> {
-            for (long startNanos = System.nanoTime(); startNanos - endNanos < 0; startNanos = System.nanoTime()) {
-              CallResult result = client.call(id, "addScore", Map.of("member", "player/" + members.drawRank(random)));
+            for (long startNanos = System.nanoTime();
+                startNanos - endNanos < 0;
+                startNanos = System.nanoTime()) {
+              CallResult result =
+                  client.call(
+                      id, "addScore", Map.of("member", "player/" + members.drawRank(random)));
               latencies.recordNanos(System.nanoTime() - startNanos);
               callStartsNanos.put(result.version(), startNanos);
               if (!pause.isZero()) {

@@ -1,32 +1,32 @@
 package dev.leasehold.benchmark.feature;
 
-import java.util.ArrayList;
-import dev.leasehold.benchmark.access.ClusterApi;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletionStage;
-import java.util.concurrent.ConcurrentHashMap;
-import java.time.Duration;
-import dev.leasehold.admin.client.HttpClients;
-import java.io.IOException;
-import com.oracle.truffle.js.builtins.json.JSON;
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.leasehold.client.JsonPatch;
-import java.util.List;
-import java.util.Map;
-import java.util.regex.Matcher;
-import com.fasterxml.jackson.databind.node.NullNode;
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.NullNode;
+import com.oracle.truffle.js.builtins.json.JSON;
+import dev.leasehold.admin.client.HttpClients;
+import dev.leasehold.benchmark.access.ClusterApi;
 import dev.leasehold.benchmark.load.Parallel;
-import java.util.regex.Pattern;
+import dev.leasehold.client.JsonPatch;
 import dev.leasehold.transport.machine.Polling;
-import java.util.Set;
-import java.util.stream.Stream;
-import java.util.concurrent.TimeUnit;
-import java.net.URI;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.WebSocket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Watchers of one view, each a member on a connection of its own. They keep their messages and
@@ -43,7 +43,9 @@ final class WatcherGroup implements AutoCloseable {
 
   /** Several, because one selector thread reads more slowly than the gateways send. */
   private final List<HttpClient> httpClients =
-      Stream.generate(() -> HttpClients.createBuilder(null).executor(Runnable::run).build()).limit(4).toList();
+      Stream.generate(() -> HttpClients.createBuilder(null).executor(Runnable::run).build())
+          .limit(4)
+          .toList();
 
   private final List<Watcher> watchers;
 
@@ -81,7 +83,8 @@ final class WatcherGroup implements AutoCloseable {
     for (Watcher watcher : watchers) {
       while (watcher.version < version) {
         if (System.nanoTime() - deadlineNanos > 0) {
-          throw new IllegalStateException("A watcher is at version %d, not %d".formatted(watcher.version, version));
+          throw new IllegalStateException(
+              "A watcher is at version %d, not %d".formatted(watcher.version, version));
         }
         Polling.sleepFor(Duration.ofMillis(1));
       }
@@ -136,14 +139,18 @@ final class WatcherGroup implements AutoCloseable {
     private final StringBuilder fragments = new StringBuilder();
 
     @Override
-    public @Nullable CompletionStage<?> onText(WebSocket socket, CharSequence part, boolean isLast) {
+    public @Nullable CompletionStage<?> onText(
+        WebSocket socket, CharSequence part, boolean isLast) {
       fragments.append(part.toString());
       if (isLast) {
         String text = texts.computeIfAbsent(fragments.toString(), own -> own);
         fragments.setLength(0);
         arrivals.add(new Arrival(version, System.nanoTime(), text));
         Matcher header = VERSION.matcher(text);
-        version = header.lookingAt() ? Long.parseLong(header.group(1)) : parseJson(text).path("version").asLong();
+        version =
+            header.lookingAt()
+                ? Long.parseLong(header.group(1))
+                : parseJson(text).path("version").asLong();
       }
       socket.request(1);
       return null;

@@ -8,11 +8,13 @@ import dev.leasehold.script.state.Node;
 import dev.leasehold.script.state.ObjectNode;
 import dev.leasehold.script.state.SortedMapNode;
 import dev.leasehold.script.state.StateJsonWriter;
+import java.lang.ref.ReferenceQueue;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,20 +22,66 @@ import org.jspecify.annotations.Nullable;
  * change therefore costs a new container for each level above it, and the rest keeps its identity.
  */
 final class StateMirror {
-  /** If it has a node, it has the node's descendants. */
-  private final Map<Node, JsonContainer> copies = new WeakHashMap<>();
+  private static final int HEAP_BYTES_PER_COPY = 192;
+  private static final int HEAP_BYTES_PER_ENTRY = 16;
+
+  /** A sorted map's entry is a container of its own. */
+  private static final int HEAP_BYTES_PER_PAIR = 64;
+
+  /** Refers to a copy while a value of a view has it. A copy keeps those of its descendants. */
+  private static final class CopyReference extends WeakReference<JsonContainer> {
+    final Node node;
+    final int heapBytes;
+
+    CopyReference(Node node, JsonContainer copy, ReferenceQueue<JsonContainer> queue) {
+      super(copy, queue);
+      this.node = node;
+      heapBytes =
+          HEAP_BYTES_PER_COPY
+              + switch (node) {
+                case BytesNode bytes -> 2 * bytes.size();
+                case SortedMapNode map -> HEAP_BYTES_PER_PAIR * map.size();
+                default -> HEAP_BYTES_PER_ENTRY * copy.values.length;
+              };
+    }
+  }
+
+  private final Map<Node, CopyReference> copies = new HashMap<>();
+  private final ReferenceQueue<JsonContainer> collectedCopies = new ReferenceQueue<>();
+  private long heapBytes;
 
   /** Returns false if there was no copy of {@code node}, and thus none of its ancestors. */
   boolean evictCopy(Node node) {
-    return copies.remove(node) != null;
+    CopyReference evicted = copies.remove(node);
+    if (evicted != null) {
+      heapBytes -= evicted.heapBytes;
+    }
+    return evicted != null;
+  }
+
+  /** Forgets the nodes whose copies no value has any more. */
+  void removeCollectedCopies() {
+    while (collectedCopies.poll() instanceof CopyReference collected) {
+      if (copies.remove(collected.node, collected)) {
+        heapBytes -= collected.heapBytes;
+      }
+    }
+  }
+
+  long estimateHeapBytes() {
+    return heapBytes;
   }
 
   /** Gives {@code node} the form that it has in the result of a query. */
   JsonContainer getCopy(Node node) {
-    JsonContainer copy = copies.get(node);
+    CopyReference reference = copies.get(node);
+    JsonContainer copy = reference == null ? null : reference.get();
     if (copy == null) {
+      evictCopy(node);
       copy = createCopy(node);
-      copies.put(node, copy);
+      reference = new CopyReference(node, copy, collectedCopies);
+      copies.put(node, reference);
+      heapBytes += reference.heapBytes;
     }
     return copy;
   }

@@ -56,6 +56,7 @@ public final class ViewEvaluator implements AutoCloseable {
   /** Call it once every evaluation in use has passed {@link #isOutdated}. */
   public void forgetChanges() {
     journal.clear();
+    mirror.removeCollectedCopies();
     templates = new HashMap<>();
   }
 
@@ -67,6 +68,11 @@ public final class ViewEvaluator implements AutoCloseable {
    */
   public ViewValue getValue(ViewEvaluation evaluation) {
     return evaluation.internTemplate(templates).resolveValue(mirror);
+  }
+
+  /** Estimates the heap of the copies of the state that {@link #getValue} has made. */
+  public long estimateCopyBytes() {
+    return mirror.estimateHeapBytes();
   }
 
   @Override

@@ -11,11 +11,13 @@ import dev.leasehold.protocol.release.Release;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.WorldSettings;
 import dev.leasehold.script.ScriptEngine;
+import dev.leasehold.testkit.history.Watcher;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,6 +43,7 @@ class ViewsTest extends WatchTestBase {
           destroy: (ctx) => ctx.destroy(),
           fail(ctx) { ctx.state.hp = -1; refuse("undone"); },
           async heal(ctx) { ctx.state.hp += 1; await ctx.sleep(200); ctx.state.hp += 1; },
+          addPage(ctx) { (ctx.state.pages ??= []).push(Array.from({ length: 30_000 }, () => ({}))); },
           grow(ctx, length) { ctx.state.members.large = "x".repeat(length); },
         },
         queries: { getHp: (ctx) => ctx.state.hp },
@@ -54,9 +57,10 @@ class ViewsTest extends WatchTestBase {
           },
           top(ctx, { limit }) { console.log("top"); return ctx.state.ranks.range({ limit }); },
           version: (ctx) => ctx.version,
-          checked(ctx) { if (ctx.state.hp < 1) throw new Error("secret"); return 1; },
+          checked(ctx) { console.log("checked"); if (ctx.state.hp < 1) throw new Error("secret"); return 1; },
           write(ctx) { ctx.state.hp = 0; },
           remote: (ctx) => ctx.call("box/2", "getHp"),
+          page: (ctx, index) => ctx.state.pages[index],
           padding: (ctx, length) => Array.from({ length }, () => "x".repeat(1000)),
         },
         playerAccess: { hp: "self", members: "any", roster: "any", checked: "any" },
@@ -357,5 +361,61 @@ class ViewsTest extends WatchTestBase {
     watchers.getFirst().client.watch.cancel();
 
     assertThat(watchView("box/1", "padding", "903", "service").failure).isNull();
+  }
+
+  @Test
+  void countsCopiesOfStateTowardHeapLimit() {
+    IntStream.range(0, 3).forEach(_ -> callMethod("box/1", "addPage", "{}"));
+    Watcher hp = watchView("hp");
+
+    List<Watcher> pages =
+        IntStream.range(0, 3)
+            .mapToObj(index -> watchView("box/1", "page", "" + index, "service"))
+            .toList();
+    changeBox("set", "{'hp':1}");
+
+    assertThat(pages)
+        .map(page -> page.failure == null ? null : page.failure.code())
+        .containsExactly(null, null, ErrorCode.OVERLOADED);
+    assertThat(hp.getValue()).isEqualTo("{'hp':1}");
+  }
+
+  @Test
+  void sharesFailureOfViewAcrossRounds() {
+    List<Watcher> watchers = Stream.generate(() -> watchView("checked")).limit(5).toList();
+    slowDownRounds();
+
+    changeBox("set", "{'hp':0}");
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(watchers).allMatch(watcher -> watcher.failure.message().contains("secret"));
+    assertThat(countRuns("checked")).isEqualTo(2);
+  }
+
+  @Test
+  void servesOtherSubjectsBetweenCostlyWatchesOfOne() {
+    IntStream.range(0, 50).forEach(index -> watchView("box/1", "hp", "" + index, "busy"));
+    Watcher other = watchView("hp");
+    slowDownRounds();
+
+    changeBox("set", "{'hp':1}");
+
+    assertThat(other.getValue()).isEqualTo("{'hp':1}");
+    assertThat(countRuns("hp")).as("runs").isLessThan(51 + 20);
+  }
+
+  /** Makes each run of a view take longer than a round may. */
+  private void slowDownRounds() {
+    SimulatedThread thread = getExecutorThread();
+    thread.setClockListener(
+        () -> {
+          // Stalling reads the clock too.
+          List<String> methods =
+              StackWalker.getInstance()
+                  .walk(frames -> frames.map(StackWalker.StackFrame::getMethodName).toList());
+          if (methods.contains("evaluateView") && !methods.contains("stallTask")) {
+            thread.stallTask(11_000_000);
+          }
+        });
   }
 }

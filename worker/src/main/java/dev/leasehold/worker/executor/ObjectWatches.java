@@ -11,7 +11,9 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,9 @@ final class ObjectWatches {
     int watchCount;
     boolean isDiscarded;
 
+    /** Whether a watch has adopted it in the latest round. */
+    boolean isRecent;
+
     SharedEvaluation(Key key, ViewEvaluation evaluation) {
       this.key = key;
       this.evaluation = evaluation;
@@ -48,6 +53,7 @@ final class ObjectWatches {
     @Nullable ViewValue sentValue;
 
     private @Nullable SharedEvaluation shared;
+    private boolean isPending;
 
     private Watch(Delivery.Watch delivery) {
       id = delivery.watchId();
@@ -56,8 +62,8 @@ final class ObjectWatches {
     }
   }
 
-  /** Belongs to {@link ViewPublisher}: the time until which its work has been paid for. */
-  long paidUntilNanos;
+  /** Belongs to {@link ViewPublisher}. */
+  final ViewPacer pacer;
 
   /** Belongs to {@link ViewPublisher}. */
   boolean isVisitScheduled;
@@ -65,27 +71,26 @@ final class ObjectWatches {
   private final Activation activation;
   private final Long2ObjectLinkedOpenHashMap<Watch> watches = new Long2ObjectLinkedOpenHashMap<>(2);
 
-  /** The new watches, and those that the current pass over all watches has not reached. */
-  private final ArrayDeque<Watch> pendingWatches = new ArrayDeque<>(2);
-
-  /** How many of {@link #pendingWatches} belong to that pass. */
-  private int passRemainingCount;
+  /**
+   * The watches that may be out of date, by subject. Subjects take turns, so that one with many
+   * costly watches does not hold up the others.
+   */
+  private final SequencedMap<String, ArrayDeque<Watch>> pendingWatches = new LinkedHashMap<>(2);
 
   private final Map<Key, SharedEvaluation> evaluations = new HashMap<>(2);
   private @Nullable ViewEvaluator evaluator;
   private @Nullable WorkerMemory memory;
 
-  // The object's version and scripts when the latest pass began.
-  private long passVersion;
-  private @Nullable TypeBinding passType;
+  /** The part of the worker's memory for views that the evaluator's copies of the state have. */
+  private long reservedCopyBytes;
 
-  // Those for which the evaluations hold.
+  // The object's version and scripts at the latest round.
   private long evaluatedVersion;
   private @Nullable TypeBinding evaluatedType;
 
   private ObjectWatches(Activation activation, long nowNanos) {
     this.activation = activation;
-    paidUntilNanos = nowNanos - ViewPublisher.BURST_NANOS;
+    pacer = new ViewPacer(nowNanos);
   }
 
   static void addWatch(Activation activation, Delivery.Watch delivery, long nowNanos) {
@@ -95,7 +100,7 @@ final class ObjectWatches {
     }
     Watch watch = new Watch(delivery);
     activation.watches.watches.put(watch.id, watch);
-    activation.watches.pendingWatches.addLast(watch);
+    activation.watches.markPending(watch);
   }
 
   static void removeWatch(Activation activation, long watchId) {
@@ -105,7 +110,7 @@ final class ObjectWatches {
       return;
     }
     SharedEvaluation shared = watch.shared;
-    // A failure stays until the end of the pass, for the other watches that would repeat it.
+    // A failure stays for a round, for the other watches that would repeat it.
     if (shared != null && --shared.watchCount == 0 && shared.evaluation.getFailure() == null) {
       table.discardEvaluation(shared);
     }
@@ -122,27 +127,33 @@ final class ObjectWatches {
       table.discardEvaluations(_ -> true);
       if (table.evaluator != null) {
         table.evaluator.close();
+        requireNonNull(table.memory).releaseViewBytes(table.reservedCopyBytes);
       }
     }
   }
 
   /** Returns whether a watch may be out of date. */
   boolean hasWork() {
-    return !pendingWatches.isEmpty() || needsPass();
+    return !pendingWatches.isEmpty() || hasChanged();
   }
 
-  private boolean needsPass() {
-    return passVersion != activation.getLog().getVersion()
-        || passType != activation.getType()
+  private boolean hasChanged() {
+    return evaluatedVersion != activation.getLog().getVersion()
+        || evaluatedType != activation.getType()
         || activation.getBlockingFailure() != null;
   }
 
   /**
-   * Discards the outdated evaluations, and begins a pass if none is unfinished. The current turn
-   * must be one of the activation.
+   * Discards the outdated evaluations, and marks every watch as pending after a change. The current
+   * turn must be one of the activation.
    */
   void beginRound(WorkerMemory workerMemory) {
     memory = workerMemory;
+    if (hasChanged()) {
+      watches.values().forEach(this::markPending);
+    }
+    discardEvaluations(shared -> shared.watchCount == 0 && !shared.isRecent);
+    evaluations.values().forEach(shared -> shared.isRecent = false);
     long version = activation.getLog().getVersion();
     if (evaluatedType != activation.getType()) {
       discardEvaluations(_ -> true);
@@ -154,20 +165,26 @@ final class ObjectWatches {
     if (evaluator != null) {
       evaluator.forgetChanges();
     }
-    if (passRemainingCount == 0 && needsPass()) {
-      passRemainingCount = watches.size();
-      passVersion = version;
-      passType = evaluatedType;
-      pendingWatches.clear();
-      pendingWatches.addAll(watches.values());
+  }
+
+  private void markPending(Watch watch) {
+    if (!watch.isPending) {
+      watch.isPending = true;
+      pendingWatches
+          .computeIfAbsent(watch.request.subject(), _ -> new ArrayDeque<>(1))
+          .addLast(watch);
     }
   }
 
   /** Returns the next watch to bring up to date, or null. */
   @Nullable Watch pollWatch() {
     while (!pendingWatches.isEmpty()) {
-      passRemainingCount = Math.max(0, passRemainingCount - 1);
-      Watch watch = pendingWatches.removeFirst();
+      ArrayDeque<Watch> ofSubject = pendingWatches.pollFirstEntry().getValue();
+      Watch watch = ofSubject.removeFirst();
+      if (!ofSubject.isEmpty()) {
+        pendingWatches.putLast(watch.request.subject(), ofSubject);
+      }
+      watch.isPending = false;
       if (watches.get(watch.id) == watch) {
         return watch;
       }
@@ -193,8 +210,7 @@ final class ObjectWatches {
       if (shared == null) {
         return null;
       }
-      watch.shared = shared;
-      shared.watchCount++;
+      adoptEvaluation(watch, shared);
     }
     return shared.evaluation;
   }
@@ -206,8 +222,25 @@ final class ObjectWatches {
       return false;
     }
     evaluations.put(shared.key, shared);
+    adoptEvaluation(watch, shared);
+    return true;
+  }
+
+  private static void adoptEvaluation(Watch watch, SharedEvaluation shared) {
     watch.shared = shared;
     shared.watchCount++;
+    shared.isRecent = true;
+  }
+
+  /** Accounts for the evaluator's copies of the state. Returns false if the heap has no room. */
+  boolean tryReserveCopies() {
+    long growthBytes = getEvaluator().estimateCopyBytes() - reservedCopyBytes;
+    if (growthBytes < 0) {
+      requireNonNull(memory).releaseViewBytes(-growthBytes);
+    } else if (growthBytes > 0 && !requireNonNull(memory).tryReserveViewBytes(growthBytes)) {
+      return false;
+    }
+    reservedCopyBytes += growthBytes;
     return true;
   }
 

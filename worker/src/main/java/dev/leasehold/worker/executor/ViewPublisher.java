@@ -18,25 +18,10 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Brings an activation's watches up to date, between its turns, in rounds.
- *
- * <p>A round is charged the time that it took, and the estimated time that the busiest gateway
- * thread needs to send it. The next one waits until that is a small share of the elapsed time. A
- * quiet object therefore publishes each change at once, and a busy one merges versions.
+ * Brings an activation's watches up to date, between its turns, in the rounds that its {@link
+ * ViewPacer} allows.
  */
 final class ViewPublisher {
-  /** An object that was quiet may be this far ahead of its share. */
-  static final long BURST_NANOS = 50_000_000;
-
-  /** The inverse of the share of time. */
-  private static final int ELAPSED_TO_COST_RATIO = 16;
-
-  /** A round is not followed by a longer pause than this, or than its own cost. */
-  private static final long MAX_PAUSE_NANOS = 250_000_000;
-
-  /** The least charge for a round that sends anything. */
-  private static final long MIN_INTERVAL_NANOS = 5_000_000;
-
   /** A round that has taken this long leaves the remaining watches to the next. */
   private static final long MAX_ROUND_NANOS = 10_000_000;
 
@@ -77,24 +62,18 @@ final class ViewPublisher {
     if (!watches.hasWork() || activation.isLocked()) {
       return;
     }
-    if (watches.paidUntilNanos - clock.getNanoTime() <= 0) {
+    if (watches.pacer.getDelayNanos(clock.getNanoTime()) == 0) {
       long startNanos = clock.getNanoTime();
       long gatewayNanos = new Round(activation, watches).updateWatches();
       clock.refresh();
-      long costNanos = clock.getNanoTime() - startNanos + gatewayNanos;
-      long chargeNanos =
-          Math.min(
-              ELAPSED_TO_COST_RATIO * costNanos, costNanos + Math.max(costNanos, MAX_PAUSE_NANOS));
-      watches.paidUntilNanos +=
-          Math.max(0, startNanos - BURST_NANOS - watches.paidUntilNanos)
-              + Math.max(chargeNanos, gatewayNanos > 0 ? MIN_INTERVAL_NANOS : 0);
+      watches.pacer.chargeRound(startNanos, clock.getNanoTime(), gatewayNanos);
     }
     if (activation.watches != null && watches.hasWork() && !watches.isVisitScheduled) {
       watches.isVisitScheduled = true;
       context
           .getLoop()
           .schedule(
-              Math.max(0, watches.paidUntilNanos - clock.getNanoTime()),
+              watches.pacer.getDelayNanos(clock.getNanoTime()),
               () -> {
                 watches.isVisitScheduled = false;
                 scheduler.scheduleInputs(activation);
@@ -186,6 +165,7 @@ final class ViewPublisher {
       if (evaluation.getFailure() != null) {
         return evaluation.getFailure();
       }
+      long copyBytes = watches.getEvaluator().estimateCopyBytes();
       ViewValue value;
       try {
         value = watches.getEvaluator().getValue(evaluation);
@@ -193,7 +173,10 @@ final class ViewPublisher {
         clock.refresh();
         return new Failure(ErrorCode.TOO_LARGE, requireNonNull(error.getMessage()));
       }
-      if (!isKept) {
+      // Copies that wait for the garbage collector must not end the watches that add nothing.
+      boolean hasCopies =
+          watches.tryReserveCopies() || watches.getEvaluator().estimateCopyBytes() <= copyBytes;
+      if (!isKept || !hasCopies) {
         return new Failure(
             ErrorCode.OVERLOADED,
             "The views on the worker of %s have used their share of its heap"
