@@ -7,7 +7,7 @@ import dev.leasehold.benchmark.workload.ObjectReader;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
-import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 
 /** Reads hundreds of objects per request through a query, which leaves out their padding. */
 final class BatchReader implements ObjectReader {
@@ -25,10 +25,17 @@ final class BatchReader implements ObjectReader {
 
   @Override
   public void readObjects(List<String> ids, BiConsumer<String, JsonNode> consumer) {
+    List<String> smallIds = ids.stream().filter(id -> !largeObjects.contains(id)).toList();
+    int batchCount = Math.ceilDiv(smallIds.size(), BATCH_SIZE);
+    // The popular objects have adjacent IDs, and together too many items for one result.
     List<List<String>> batches =
-        ids.stream()
-            .filter(id -> !largeObjects.contains(id))
-            .gather(Gatherers.windowFixed(BATCH_SIZE))
+        IntStream.range(0, batchCount)
+            .mapToObj(
+                first ->
+                    IntStream.iterate(
+                            first, index -> index < smallIds.size(), index -> index + batchCount)
+                        .mapToObj(smallIds::get)
+                        .toList())
             .toList();
     int readerCount = Math.min(MAX_READER_COUNT, batches.size());
     Parallel.forEachIndex(

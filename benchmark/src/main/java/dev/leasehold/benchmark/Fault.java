@@ -10,16 +10,30 @@ public enum Fault {
   WORKER_SILENCE(true),
   /** SIGSTOP for such a worker, and SIGCONT at the end of the phase. */
   WORKER_PAUSE(true),
+  /** Such a worker runs a fifth of the time, until the end of the phase. */
+  WORKER_SLOW(true),
   /** SIGKILL for the worker that runs the auction house, or another workload's hot object. */
   AUCTION_KILL(true),
   /** SIGSTOP for that worker, and SIGKILL at the end of the phase. */
   AUCTION_SILENCE(true),
+  /** That worker runs a fifth of the time. */
+  AUCTION_SLOW(true),
   /** SIGKILL for the store node that leads the most shards. */
   STORE_KILL(true),
   /** SIGSTOP for that node, and SIGKILL at the end of the phase. */
   STORE_SILENCE(true),
+  /** That node runs a fifth of the time. */
+  STORE_SLOW(true),
   /** SIGKILL for that node and a tenth of the workers together. */
   STORE_AND_WORKERS_KILL(true),
+  /** SIGKILL for a separate gateway. */
+  GATEWAY_KILL(true),
+  /** SIGKILL for all nodes in the zone, one of three, of the node that leads the most shards. */
+  ZONE_KILL(true),
+  /** As many new workers as there are. They stay. */
+  SCALE_OUT(true),
+  /** SIGTERM for half of the workers at once, which start again at the end of the phase. */
+  SCALE_IN(true),
   /** A new release that migrates the state of every object of the most frequent ticking type. */
   HOT_SWAP(false),
   /** SIGTERM and a new start for one node after another. */

@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Plans the faults that stop nodes, and measures the recovery from them as clients see it. */
@@ -71,14 +72,7 @@ final class FaultInjector {
    * Returns workers around the median number of objects. It avoids those that lost their players.
    */
   List<String> selectWorkers(int count) {
-    List<JsonNode> workers =
-        cluster
-            .getApi()
-            .getStatus()
-            .path("nodes")
-            .valueStream()
-            .filter(node -> node.path("role").asText().equals("worker"))
-            .toList();
+    List<JsonNode> workers = cluster.getApi().listWorkerStatuses();
     ToLongFunction<JsonNode> getObjectCount = node -> node.path("activeObjectCount").longValue();
     long medianCount =
         workers.stream().mapToLong(getObjectCount).sorted().toArray()[workers.size() / 2];
@@ -132,6 +126,12 @@ final class FaultInjector {
           }
           cluster.restartMissingNodes();
         });
+  }
+
+  /** The node stays in use, so the figure is the time until the latency is normal. */
+  PhasePlan planThrottling(String nodeName) {
+    var throttle = new Throttle(requireNonNull(cluster.getRunningNode(nodeName).process()));
+    return new PhasePlan(_ -> throttle.start(), _ -> throttle.stop());
   }
 
   /** Plans the measurement of a failure that the user causes at {@code time}. */
@@ -262,6 +262,7 @@ final class FaultInjector {
     }
     var prober = new Prober(cluster, nodes, probedObjects, probeCounts, violations);
     return new PhasePlan(
+        nodes.stream().map(Node::role).collect(Collectors.toSet()),
         failedObjects,
         statistics -> {
           try (prober) {

@@ -18,6 +18,7 @@ import dev.leasehold.benchmark.measure.Sample;
 import dev.leasehold.benchmark.measure.Scrape;
 import dev.leasehold.benchmark.measure.ThreadSample;
 import dev.leasehold.benchmark.measure.TimelineRecorder;
+import dev.leasehold.protocol.control.NodeRole;
 import dev.leasehold.transport.machine.Polling;
 import java.io.IOException;
 import java.time.Duration;
@@ -46,6 +47,8 @@ final class PhaseRunner {
 
     /** Null unless nodes failed in the phase. */
     @Nullable FailoverSteps failoverSteps;
+
+    Set<NodeRole> failedRoles = Set.of();
 
     Measurement(
         String name,
@@ -134,6 +137,7 @@ final class PhaseRunner {
       RecoveryMeter meter = statistics.getRecoveryMeter();
       if (meter.getProbes() != null) {
         sampler.takeSample();
+        measurement.failedRoles = plan.failedRoles();
         measurement.failoverSteps =
             FailoverSteps.compute(
                 NodeInterval.computeBetween(startScrapes, listScrapes()),
@@ -211,7 +215,7 @@ final class PhaseRunner {
                 requireNonNull(meter.summarize()),
                 requireNonNull(meter.getProbes()),
                 limit,
-                measurement.statistics.hasFailedObjects(),
+                measurement.failedRoles,
                 measurement.failoverSteps));
       }
     }

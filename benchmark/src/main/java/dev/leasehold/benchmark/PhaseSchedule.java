@@ -2,6 +2,7 @@ package dev.leasehold.benchmark;
 
 import dev.leasehold.benchmark.FaultInjector.Failure;
 import dev.leasehold.benchmark.access.TargetCluster;
+import dev.leasehold.benchmark.access.Zones;
 import dev.leasehold.benchmark.generator.GeneratorGroup;
 import dev.leasehold.benchmark.load.CommandStatistics;
 import dev.leasehold.benchmark.workload.Workload;
@@ -12,7 +13,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -72,11 +72,13 @@ record PhaseSchedule(
     cluster.refreshNodes();
     boolean isRestart = fault.nodeNames().contains(WorldOptions.ExternalFault.ALL_NODES);
     PhasePlan plan =
-        isRestart
-            ? injector.planExternalRestart(fault.time())
-            : injector.planExternalFault(
-                fault.nodeNames().stream().map(this::resolveRole).distinct().toList(),
-                fault.time());
+        fault.nodeNames().contains(WorldOptions.ExternalFault.NO_NODE)
+            ? PhasePlan.NONE
+            : isRestart
+                ? injector.planExternalRestart(fault.time())
+                : injector.planExternalFault(
+                    fault.nodeNames().stream().map(this::resolveRole).distinct().toList(),
+                    fault.time());
     Duration duration =
         options.faultDuration().multipliedBy(isRestart ? RESTART_DURATION_FACTOR : 1);
     Thread.sleep(Duration.between(Instant.now(), phaseStart));
@@ -105,6 +107,23 @@ record PhaseSchedule(
         nodeNames.addAll(injector.selectWorkers(Math.ceilDiv(cluster.listWorkers().size(), 10)));
         failNodes(fault, nodeNames, Failure.KILL);
       }
+      case WORKER_SLOW -> throttleNode(fault, injector.selectWorkers(1).getFirst());
+      case AUCTION_SLOW -> throttleNode(fault, findHotWorker());
+      case STORE_SLOW -> throttleNode(fault, injector.selectLeader());
+      case GATEWAY_KILL ->
+          failNodes(
+              fault,
+              List.of(cluster.getLocalCluster().getGateways().getFirst().name()),
+              Failure.KILL);
+      case ZONE_KILL ->
+          failNodes(
+              fault,
+              Zones.listNodesInZoneOf(cluster.getLocalCluster(), injector.selectLeader()),
+              Failure.KILL);
+      case SCALE_OUT ->
+          runFault(fault, options.faultDuration(), new ResizePlans(cluster).planScaleOut());
+      case SCALE_IN ->
+          runFault(fault, options.faultDuration(), new ResizePlans(cluster).planScaleIn());
       case HOT_SWAP -> runFault(fault, options.faultDuration(), new PhasePlan(this::swapScripts));
       case ROLLING_RESTART ->
           runFault(fault, options.faultDuration(), injector.planRollingRestart());
@@ -133,6 +152,10 @@ record PhaseSchedule(
     }
   }
 
+  private void throttleNode(Fault fault, String nodeName) throws IOException, InterruptedException {
+    runFault(fault, options.faultDuration(), injector.planThrottling(nodeName));
+  }
+
   private void failNodes(Fault fault, List<String> nodeNames, Failure failure)
       throws IOException, InterruptedException {
     runFault(fault, options.faultDuration(), injector.planFailure(nodeNames, failure));
@@ -158,7 +181,7 @@ record PhaseSchedule(
                   0,
                   ADMIN_REQUEST_INTERVAL.toMillis(),
                   TimeUnit.MILLISECONDS);
-      var plan = new PhasePlan(Set.of(), startRequests, _ -> admin.shutdown());
+      var plan = new PhasePlan(startRequests, _ -> admin.shutdown());
       runner.runPhase(name, getRate(), factor, options.faultDuration(), plan);
       runRepair(name, options.repairDuration().multipliedBy(2), plan);
     }

@@ -1,5 +1,6 @@
 package dev.leasehold.benchmark;
 
+import dev.leasehold.admin.cluster.LocalCluster;
 import dev.leasehold.benchmark.access.TargetCluster;
 import dev.leasehold.benchmark.breakdown.HardwareLimit;
 import dev.leasehold.benchmark.breakdown.NodeInterval;
@@ -35,6 +36,7 @@ public final class WorldBenchmark {
   private static final double MAX_HELD_DELAY_MILLIS = 1000;
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(3);
   private static final int TOKEN_CONCURRENCY = 64;
+  private static final int MAX_GATEWAY_CONNECTION_COUNT = 65_536;
 
   /** A run in which most commands are refused would check, and cost, too little. */
   private static final double MAX_REFUSED_FRACTION = 0.25;
@@ -71,6 +73,8 @@ public final class WorldBenchmark {
         .flatMap(fault -> fault.nodeNames().stream())
         .filter(name -> !WorldOptions.ExternalFault.ROLES.contains(name))
         .forEach(cluster::getRunningNode);
+    requireEnoughGateways();
+    options.faults().forEach(this::requireSurvivors);
     long workerCount = cluster.listWorkers().size();
     int shardCount = cluster.getApi().listShardLeaders().size();
     try (var source =
@@ -80,7 +84,7 @@ public final class WorldBenchmark {
       var tokens = CompletableFuture.supplyAsync(this::createTokens, Thread::startVirtualThread);
       Duration importDuration =
           installer.installWorld(
-              tickingObjects.size(), options.definition().usesPartitionKeys(), progress);
+              tickingObjects.size(), options.definition().describeVariant(), progress);
       WorldSnapshot before = readIdleWorld();
       progress.accept(
           "Connecting %d players from %d generators"
@@ -159,6 +163,36 @@ public final class WorldBenchmark {
           violations.getCount(),
           violations.getExamples(),
           timeline.listPoints());
+    }
+  }
+
+  private void requireEnoughGateways() {
+    int gatewayCount = cluster.getGatewayUrls().size();
+    int maxCount =
+        Math.min(
+            MAX_GATEWAY_CONNECTION_COUNT,
+            cluster.isLocal() ? GeneratorSource.getMaxSocketCount() : Integer.MAX_VALUE);
+    if (workload.getPlayerCount() > (long) gatewayCount * maxCount) {
+      throw new IllegalArgumentException(
+          "%d players need more than %d gateways or workers, because each can hold %d connections"
+              .formatted(workload.getPlayerCount(), gatewayCount, maxCount));
+    }
+  }
+
+  /** Refuses a fault that would leave the cluster without a role, before the import. */
+  private void requireSurvivors(Fault fault) {
+    if (fault != Fault.GATEWAY_KILL && fault != Fault.ZONE_KILL) {
+      return;
+    }
+    LocalCluster local = cluster.getLocalCluster();
+    int gatewayCount = local.getGateways().size();
+    if (fault == Fault.GATEWAY_KILL && gatewayCount < 2) {
+      throw new IllegalArgumentException(fault + " needs --gateways 2 or more");
+    }
+    if (fault == Fault.ZONE_KILL
+        && (local.getStores().size() < 3 || local.getWorkers().size() < 2 || gatewayCount == 1)) {
+      throw new IllegalArgumentException(
+          fault + " needs 3 store nodes, 2 workers, and no or several gateways");
     }
   }
 

@@ -41,13 +41,13 @@ final class WorldInstaller {
   }
 
   /** Leaves ticks paused. Returns the duration of the import, which is zero if none was needed. */
-  Duration installWorld(int tickingCount, boolean usesPartitionKeys, Consumer<String> progress)
+  Duration installWorld(int tickingCount, String variant, Consumer<String> progress)
       throws IOException, InterruptedException {
     JsonNode marker = readMarker();
     String description =
         "%d objects, %d ticking, around %s"
                 .formatted(workload.getStoredCount(), tickingCount, workload.getHotObject())
-            + (usesPartitionKeys ? ", with partition keys" : "");
+            + variant;
     if (!marker.path("layout").asText(description).equals(description)) {
       throw new IllegalArgumentException(
           "the cluster holds a world of %s, but this run needs %s"

@@ -42,7 +42,10 @@ public record WorldOptions(
     static final String HOT_WORKER = ":hot-worker";
     static final String ALL_NODES = ":all";
 
+    /** For a fault that stops no node, such as a slow link. */
+    static final String NO_NODE = ":none";
+
     /** Names that stand for the nodes that have this role shortly before the fault. */
-    static final Set<String> ROLES = Set.of(LEADER, HOT_WORKER, ALL_NODES);
+    static final Set<String> ROLES = Set.of(LEADER, HOT_WORKER, ALL_NODES, NO_NODE);
   }
 }

@@ -78,6 +78,14 @@ public final class ClusterApi {
     return get("/v1/admin/status");
   }
 
+  public List<JsonNode> listWorkerStatuses() {
+    return getStatus()
+        .path("nodes")
+        .valueStream()
+        .filter(node -> node.path("role").asText().equals("worker"))
+        .toList();
+  }
+
   /** Returns the name of each shard's leader. */
   public List<String> listShardLeaders() {
     return getStatus()

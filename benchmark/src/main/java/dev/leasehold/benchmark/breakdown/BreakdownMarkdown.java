@@ -181,11 +181,13 @@ public final class BreakdownMarkdown {
   private void appendFailover(TimeBreakdown.Failover failover) {
     appendParagraph("### " + failover.phaseName());
     appendParagraph(
-        "Recovery took %s. The limit is %s s: %s."
-            .formatted(
-                failover.recovery().formatText(),
-                formatCell(failover.limitSeconds()),
-                failover.limitFormula()));
+        "Recovery took "
+            + failover.recovery().formatText()
+            + "."
+            + (failover.limitSeconds() == null
+                ? ""
+                : " The limit is %s s: %s."
+                    .formatted(formatCell(failover.limitSeconds()), failover.limitFormula())));
     appendHeader(
         "Step, s from the signal",
         "Nodes",

@@ -2,8 +2,10 @@ package dev.leasehold.benchmark.breakdown;
 
 import dev.leasehold.benchmark.load.LatencySummary;
 import dev.leasehold.benchmark.load.RecoveryMeter;
+import dev.leasehold.protocol.control.NodeRole;
 import dev.leasehold.protocol.shard.WorkerMessage;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,29 +39,33 @@ public record TimeBreakdown(
     /** The shortest lease of the versions that export no steps. */
     private static final long EARLIER_LEASE_NANOS = 400_000_000;
 
-    /** Computes the limit of a recovery in which workers, a leader or both have failed. */
+    /** Computes the limit of a recovery from the failure of nodes of {@code failedRoles}. */
     public static Failover create(
         String phaseName,
         RecoveryMeter.Recovery recovery,
         RecoveryMeter.Probes probes,
         @Nullable HardwareLimit limit,
-        boolean hasFailedWorker,
+        Set<NodeRole> failedRoles,
         FailoverSteps steps) {
+      boolean hasFailedWorker = failedRoles.contains(NodeRole.WORKER);
+      if (limit == null || !(hasFailedWorker || failedRoles.contains(NodeRole.STORE))) {
+        return new Failover(phaseName, recovery, probes, null, "", steps);
+      }
       long leaseMillis =
           (steps.steps().isEmpty() ? EARLIER_LEASE_NANOS : WorkerMessage.MIN_LEASE_NANOS)
               / 1_000_000;
-      String formula =
-          (hasFailedWorker
-                  ? "the shortest lease (" + leaseMillis + " ms), during which logs can be loaded"
-                  : "an election of two round trips and two syncs, without the time to detect the failure")
-              + "; one commit; and one write";
-      Double limitSeconds = null;
-      if (limit != null) {
-        double takeoverMillis = hasFailedWorker ? leaseMillis : 2 * limit.computeCommitMillis();
-        limitSeconds =
-            (takeoverMillis + limit.computeCommitMillis() + limit.computeCommandMillis(0, 1)) / 1e3;
-      }
-      return new Failover(phaseName, recovery, probes, limitSeconds, formula, steps);
+      double takeoverMillis = hasFailedWorker ? leaseMillis : 2 * limit.computeCommitMillis();
+      String takeover =
+          hasFailedWorker
+              ? "the shortest lease (" + leaseMillis + " ms), during which logs can be loaded"
+              : "an election of two round trips and two syncs, without the time to detect the failure";
+      return new Failover(
+          phaseName,
+          recovery,
+          probes,
+          (takeoverMillis + limit.computeCommitMillis() + limit.computeCommandMillis(0, 1)) / 1e3,
+          takeover + "; one commit; and one write",
+          steps);
     }
   }
 

@@ -55,7 +55,7 @@ public final class BenchCommand implements ExtensionCommand {
       paramLabel = "NAME",
       defaultValue = "world",
       description =
-          "world: the example game. mesh: the same size without locality. Default: ${DEFAULT-VALUE}.")
+          "world: the example game. mesh: the same size without locality. trade: the mesh, with exchanges of inactive items and longer chains. Default: ${DEFAULT-VALUE}.")
   private WorkloadDefinition.Name workloadName = WorkloadDefinition.Name.WORLD;
 
   @Option(
@@ -181,6 +181,7 @@ public final class BenchCommand implements ExtensionCommand {
     return new BenchSupport.ClusterSettings(
         sizeOptions.toClusterSize(defaultWorkerCount),
         usesTls,
+        faultOptions.getFaults().contains(Fault.ZONE_KILL),
         installationDirectory == null
                 || Files.isSameFile(installationDirectory, Installation.getHomeDirectory())
             ? null

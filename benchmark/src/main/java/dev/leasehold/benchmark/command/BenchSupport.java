@@ -6,6 +6,7 @@ import dev.leasehold.admin.cluster.ClusterSize;
 import dev.leasehold.admin.cluster.LocalCluster;
 import dev.leasehold.benchmark.access.OtherInstallation;
 import dev.leasehold.benchmark.access.TargetCluster;
+import dev.leasehold.benchmark.access.Zones;
 import dev.leasehold.benchmark.feature.OperationReport;
 import dev.leasehold.cli.OutputOptions;
 import java.io.IOException;
@@ -34,7 +35,10 @@ final class BenchSupport {
    * @param installation null for this installation
    */
   record ClusterSettings(
-      ClusterSize size, boolean usesTls, @Nullable OtherInstallation installation) {}
+      ClusterSize size,
+      boolean usesTls,
+      boolean usesZones,
+      @Nullable OtherInstallation installation) {}
 
   static final ObjectMapper JSON = new ObjectMapper();
 
@@ -74,8 +78,12 @@ final class BenchSupport {
     if (settings.installation() != null) {
       return TargetCluster.start(settings.installation(), directory);
     }
-    return TargetCluster.start(
-        isNew ? LocalCluster.create(directory, settings.size(), 0) : LocalCluster.open(directory));
+    LocalCluster local =
+        isNew ? LocalCluster.create(directory, settings.size(), 0) : LocalCluster.open(directory);
+    if (settings.usesZones()) {
+      Zones.assignZones(local);
+    }
+    return TargetCluster.start(local);
   }
 
   /** Returns a printer of lines to standard error, each with the seconds since this call. */
@@ -96,7 +104,8 @@ final class BenchSupport {
       throws IOException, InterruptedException {
     Consumer<String> progress = createProgressPrinter(output);
     return runOnTemporaryCluster(
-        new ClusterSettings(sizeOptions.toClusterSize(3), /* usesTls= */ false, null),
+        new ClusterSettings(
+            sizeOptions.toClusterSize(3), /* usesTls= */ false, /* usesZones= */ false, null),
         progress,
         cluster -> {
           OperationReport report = benchmark.run(cluster, progress);

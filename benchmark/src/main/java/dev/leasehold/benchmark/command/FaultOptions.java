@@ -29,7 +29,7 @@ final class FaultOptions {
       paramLabel = "NODES@TIME",
       description =
           "Measure a failure that you cause: node names separated by commas, and seconds since 1970."
-              + " A name can also be :leader, :hot-worker or :all. Repeatable.")
+              + " A name can also be :leader, :hot-worker, :all or :none. Repeatable.")
   private List<String> externalFaults = new ArrayList<>();
 
   @Option(

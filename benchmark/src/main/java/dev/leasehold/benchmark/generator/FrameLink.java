@@ -2,6 +2,7 @@ package dev.leasehold.benchmark.generator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -39,7 +40,16 @@ final class FrameLink implements AutoCloseable {
   @SuppressWarnings("ArrayRecordComponent") // Frames are not compared.
   record Frame(Kind kind, int partitionIndex, byte[] payload) {}
 
-  static final ObjectMapper JSON = new ObjectMapper();
+  /**
+   * A snapshot has millions of different field names, which the parser would take for an attack.
+   */
+  static final ObjectMapper JSON =
+      new ObjectMapper(
+          JsonFactory.builder()
+              .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+              .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
+              .build());
+
   static final int KEY_BYTES = 32;
 
   private static final Kind[] KINDS = Kind.values();

@@ -70,13 +70,16 @@ public final class GeneratorSource implements AutoCloseable {
 
   /** Returns the least number of processes that may open a socket for each player. */
   public static int computeDefaultCount(int playerCount) {
-    long socketCount =
+    return Math.ceilDiv(playerCount, Math.min(MAX_PLAYERS_PER_PROCESS, getMaxSocketCount()));
+  }
+
+  /** Returns how many players' sockets a process that this one starts may open. */
+  public static int getMaxSocketCount() {
+    long fileCount =
         ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
-            ? Math.max(
-                system.getMaxFileDescriptorCount() - RESERVED_DESCRIPTOR_COUNT,
-                system.getMaxFileDescriptorCount() / 2)
-            : MAX_PLAYERS_PER_PROCESS;
-    return Math.ceilDiv(playerCount, (int) Math.min(MAX_PLAYERS_PER_PROCESS, socketCount));
+            ? Math.min(system.getMaxFileDescriptorCount(), Integer.MAX_VALUE)
+            : Integer.MAX_VALUE;
+    return (int) Math.max(fileCount - RESERVED_DESCRIPTOR_COUNT, fileCount / 2);
   }
 
   /** Returns this process and the generators that it has started. */

@@ -101,7 +101,8 @@ final class GeneratorStub implements AutoCloseable {
               response.payload(), FrameLink.JSON.constructType(method.getGenericReturnType()));
     } catch (IOException e) {
       throw new UncheckedIOException(
-          "%s failed in %s: %s".formatted(description, method.getName(), e.getMessage()), e);
+          new IOException(
+              "%s failed in %s: %s".formatted(description, method.getName(), e.getMessage()), e));
     } catch (InterruptedException e) {
       close(); // A later request would get this one's response.
       Thread.currentThread().interrupt();

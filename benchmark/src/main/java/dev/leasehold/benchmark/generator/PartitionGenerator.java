@@ -69,6 +69,11 @@ final class PartitionGenerator implements Generator, Peers, AutoCloseable {
 
   @Override
   public void startRun(Assignment assignment) {
+    if (assignment.tokens().size() > GeneratorSource.getMaxSocketCount()) {
+      throw new IllegalStateException(
+          "its %d players exceed the %d sockets that 'ulimit -n' leaves it; raise that or --generators"
+              .formatted(assignment.tokens().size(), GeneratorSource.getMaxSocketCount()));
+    }
     partition = assignment.partition();
     Workload workload = assignment.workload().createWorkload();
     Workload.Run run =

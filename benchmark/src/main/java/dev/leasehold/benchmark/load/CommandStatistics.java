@@ -114,10 +114,6 @@ public final class CommandStatistics {
     return recoveryMeter;
   }
 
-  public boolean hasFailedObjects() {
-    return !failedObjects.isEmpty();
-  }
-
   public LatencySummary summarizeHotObject() {
     return hotObjectRecorder.summarize();
   }

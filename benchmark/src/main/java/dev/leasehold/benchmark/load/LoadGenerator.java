@@ -86,10 +86,17 @@ public final class LoadGenerator implements AutoCloseable {
       group.connectClients(
           clients.subList(firstClientIndex, clients.size() * (index + 1) / groupCount));
     }
-    Polling.requireWithin(
-        CONNECT_TIMEOUT,
-        "all clients to connect",
-        () -> matchesAllConnections(ClientConnection::isConnected));
+    if (!Polling.waitUntil(
+        CONNECT_TIMEOUT, () -> matchesAllConnections(ClientConnection::isConnected))) {
+      throw new IOException(
+          "only %d of %d clients connected within %d s; check the gateways' logs and their limit of open files"
+              .formatted(
+                  groups.stream()
+                      .mapToLong(group -> group.countConnections(ClientConnection::isConnected))
+                      .sum(),
+                  clients.size(),
+                  CONNECT_TIMEOUT.toSeconds()));
+    }
   }
 
   /**

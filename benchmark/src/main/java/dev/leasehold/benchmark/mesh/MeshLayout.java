@@ -10,13 +10,13 @@ import java.util.random.RandomGenerator;
  * then the entities from the most popular down, then the channels.
  */
 final class MeshLayout {
-  static final int ITEMS_PER_PLAYER = 5;
 
   private static final int PLAYERS_PER_CHANNEL = Partition.PLAYERS_PER_GROUP;
 
   /** A prime, so that the crowd is spread over all gateways. It has 2,106 players at scale 1. */
   private static final int CROWD_STRIDE = 19;
 
+  final MeshProfile profile;
   final int playerCount;
   final int entityCount;
   final int tickingCount;
@@ -30,13 +30,15 @@ final class MeshLayout {
 
   private final ZipfDistribution popularity;
 
-  MeshLayout(double scale, int storedObjectCount) {
+  MeshLayout(MeshProfile profile, double scale, int storedObjectCount) {
+    this.profile = profile;
     playerCount = (int) Math.max(4, Math.round(40_000 * scale));
     tickingCount = (int) Math.round(300_000 * scale);
     entityCount = tickingCount - playerCount - Math.ceilDiv(playerCount, PLAYERS_PER_CHANNEL) - 1;
-    dormantCount = Math.max(0, storedObjectCount - tickingCount - ITEMS_PER_PLAYER * playerCount);
+    dormantCount =
+        Math.max(0, storedObjectCount - tickingCount - profile.itemsPerPlayer() * playerCount);
     largeEntityCount = (int) Math.max(1, Math.round(4 * scale));
-    rankWidth = Workload.computeRankWidth(scale);
+    rankWidth = profile.rankWidth() * Workload.computeRankWidth(scale);
     popularity = new ZipfDistribution(entityCount, Workload.ZIPF_EXPONENT, rankWidth);
   }
 
@@ -77,8 +79,8 @@ final class MeshLayout {
   }
 
   /** Returns the only player that trades the item. */
-  static int getTrader(String itemId) {
-    return Workload.parseIndex(itemId) / ITEMS_PER_PLAYER;
+  int getTrader(String itemId) {
+    return Workload.parseIndex(itemId) / profile.itemsPerPlayer();
   }
 
   int drawEntity(RandomGenerator random) {
@@ -106,7 +108,7 @@ final class MeshLayout {
         : "channel/" + (index - getCrowdChannel());
   }
 
-  static String formatItemId(int player, int itemIndex) {
-    return "item/" + (player * ITEMS_PER_PLAYER + itemIndex);
+  String formatItemId(int player, int itemIndex) {
+    return "item/" + (player * profile.itemsPerPlayer() + itemIndex);
   }
 }

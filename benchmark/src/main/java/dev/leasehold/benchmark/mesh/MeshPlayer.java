@@ -16,7 +16,6 @@ final class MeshPlayer implements SimulatedClient {
   /** At the usual command rate, and at most half of all posts. */
   private static final double CROWD_POSTS_PER_SECOND = 10;
 
-  private static final double POST_PERCENTAGE = 10;
   private static final int NOTIFIED_COUNT = 4;
 
   private final MeshModel world;
@@ -64,28 +63,30 @@ final class MeshPlayer implements SimulatedClient {
   @Override
   public Command createNextCommand() {
     double percentile = random.nextDouble(world.isPeak() ? 100 + Workload.PEAK_PERCENTAGE : 100);
-    if (percentile < POST_PERCENTAGE) {
-      return createPost();
-    } else if (percentile < 40) {
-      return createWrite("touch", drawEntities(1), "");
-    } else if (percentile < 50) {
-      return createWrite("chain", drawEntities(random.nextInt(4, 9)), "");
-    } else if (percentile < 55) {
-      return createWrite("notify", drawEntities(NOTIFIED_COUNT), "");
-    } else if (percentile < 75) {
-      return createGather(drawEntities(random.nextInt(2, 9)));
-    } else if (percentile < 85) {
-      return createRead(layout.drawEntity(random));
-    } else if (percentile < 100) {
-      Command trade =
-          percentile < 90 ? trader.createTrade(layout.drawEntity(random), random) : null;
-      return trade == null ? createWrite("write", new int[0], "") : trade;
+    if (percentile >= 100) {
+      return createWrite("touch", new int[] {layout.drawHotEntity(random)}, "");
     }
-    return createWrite("touch", new int[] {layout.drawHotEntity(random)}, "");
+    MeshProfile.Percentages shares = layout.profile.percentages();
+    if ((percentile -= shares.post()) < 0) {
+      return createPost();
+    } else if ((percentile -= shares.touch()) < 0) {
+      return createWrite("touch", drawEntities(1), "");
+    } else if ((percentile -= shares.chain()) < 0) {
+      return createWrite("chain", drawEntities(layout.profile.chainLength().drawCount(random)), "");
+    } else if ((percentile -= shares.notification()) < 0) {
+      return createWrite("notify", drawEntities(NOTIFIED_COUNT), "");
+    } else if ((percentile -= shares.gather()) < 0) {
+      return createGather(drawEntities(layout.profile.gatherWidth().drawCount(random)));
+    } else if ((percentile -= shares.read()) < 0) {
+      return createRead(layout.drawEntity(random));
+    }
+    Command trade =
+        percentile < shares.trade() ? trader.createTrade(layout.drawEntity(random), random) : null;
+    return trade == null ? createWrite("write", new int[0], "") : trade;
   }
 
   private Command createPost() {
-    double postsPerSecond = layout.playerCount * POST_PERCENTAGE / 100;
+    double postsPerSecond = layout.playerCount * layout.profile.percentages().post() / 100.0;
     boolean isForCrowd =
         random.nextDouble() < Math.min(0.5, CROWD_POSTS_PER_SECOND / postsPerSecond);
     int channel = isForCrowd ? layout.getCrowdChannel() : layout.getGroupChannel(player);

@@ -30,8 +30,8 @@ public final class MeshWorkload implements Workload {
 
   private final MeshLayout layout;
 
-  public MeshWorkload(double scale, int storedObjectCount) {
-    layout = new MeshLayout(scale, storedObjectCount);
+  public MeshWorkload(MeshProfile profile, double scale, int storedObjectCount) {
+    layout = new MeshLayout(profile, scale, storedObjectCount);
   }
 
   @Override
@@ -52,7 +52,8 @@ public final class MeshWorkload implements Workload {
 
   @Override
   public Map<String, Integer> getHopCounts() {
-    return Map.of("write", 0, "touch", 2, "chain", 12);
+    MeshProfile.CountRange chainLength = layout.profile.chainLength();
+    return Map.of("write", 0, "touch", 2, "chain", chainLength.min() + chainLength.max());
   }
 
   @Override
@@ -67,7 +68,7 @@ public final class MeshWorkload implements Workload {
 
   @Override
   public int getItemCount() {
-    return MeshLayout.ITEMS_PER_PLAYER * layout.playerCount;
+    return layout.profile.itemsPerPlayer() * layout.playerCount;
   }
 
   @Override
@@ -100,8 +101,7 @@ public final class MeshWorkload implements Workload {
   public boolean isNeededBy(Partition partition, String id, ObjectSnapshot object) {
     return layout.isCheckedBy(partition, layout.parseId(id))
         || object.inventory().stream()
-            .anyMatch(
-                item -> partition.containsPlayer(MeshLayout.getTrader(item), layout.playerCount));
+            .anyMatch(item -> partition.containsPlayer(layout.getTrader(item), layout.playerCount));
   }
 
   @Override
@@ -150,10 +150,8 @@ public final class MeshWorkload implements Workload {
     }
     chunk.addTickingObject(id, state).putObject("balances").put("gold", ImportChunk.STARTING_GOLD);
     if (index < layout.playerCount) {
-      for (int itemIndex = 0; itemIndex < MeshLayout.ITEMS_PER_PLAYER; itemIndex++) {
-        chunk
-            .addObject(MeshLayout.formatItemId(index, itemIndex), createCounters())
-            .put("holder", id);
+      for (int itemIndex = 0; itemIndex < layout.profile.itemsPerPlayer(); itemIndex++) {
+        chunk.addObject(layout.formatItemId(index, itemIndex), createCounters()).put("holder", id);
       }
     }
   }

@@ -19,8 +19,8 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The trades of one player. Only this player moves its five items, between itself and any entities,
- * so it knows their holders and no trade may be refused.
+ * The trades of one player. Only this player moves its items, between itself and any entities, so
+ * it knows their holders and no trade may be refused.
  */
 final class Trader {
   private static final int MIN_ITEM_COUNT = 2;
@@ -50,8 +50,8 @@ final class Trader {
     this.world = world;
     this.player = player;
     playerId = Workload.formatPlayerId(player);
-    for (int index = 0; index < MeshLayout.ITEMS_PER_PLAYER; index++) {
-      String id = MeshLayout.formatItemId(player, index);
+    for (int index = 0; index < world.layout.profile.itemsPerPlayer(); index++) {
+      String id = world.layout.formatItemId(player, index);
       items.add(new Item(id, requireNonNull(holdersByItem.get(id), id)));
     }
   }
@@ -62,7 +62,9 @@ final class Trader {
    * trades have too many of the items.
    */
   @Nullable Command createTrade(int partner, RandomGenerator random) {
-    Collections.shuffle(items, random);
+    if (!world.layout.profile.rotatesItems()) {
+      Collections.shuffle(items, random);
+    }
     List<Item> tradedItems =
         items.stream()
             .filter(item -> !item.isInOpenTrade)
@@ -70,6 +72,10 @@ final class Trader {
             .toList();
     if (tradedItems.size() < MIN_ITEM_COUNT) {
       return null;
+    }
+    if (world.layout.profile.rotatesItems()) {
+      items.removeAll(tradedItems);
+      items.addAll(tradedItems);
     }
     String partnerId = world.layout.formatId(partner);
     List<String> relatedObjects = new ArrayList<>(List.of(partnerId));

@@ -24,8 +24,8 @@ import org.junit.jupiter.params.provider.CsvSource;
  * partitions uses the hot entity.
  */
 class CrossPartitionCheckTest {
-  private static final Workload WORKLOAD = new MeshWorkload(0.001, 0);
-  private static final MeshLayout LAYOUT = new MeshLayout(0.001, 0);
+  private static final Workload WORKLOAD = new MeshWorkload(MeshProfile.MESH, 0.001, 0);
+  private static final MeshLayout LAYOUT = new MeshLayout(MeshProfile.MESH, 0.001, 0);
   private static final int ENTITY = LAYOUT.getHotEntity();
   private static List<JsonNode> lines;
 

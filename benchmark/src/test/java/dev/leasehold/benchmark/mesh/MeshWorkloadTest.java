@@ -8,11 +8,13 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.leasehold.benchmark.load.Command;
+import dev.leasehold.benchmark.load.SimulatedClient;
 import dev.leasehold.benchmark.workload.GeneratedWorld;
 import dev.leasehold.benchmark.workload.Workload;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -28,7 +30,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  */
 class MeshWorkloadTest {
   private static final ObjectMapper JSON = new ObjectMapper();
-  private static final Workload WORKLOAD = new MeshWorkload(0.001, 2000);
+  private static final Workload WORKLOAD = new MeshWorkload(MeshProfile.MESH, 0.001, 2000);
   private static final String PLAYER = "player/1";
   private static List<JsonNode> lines;
 
@@ -149,6 +151,27 @@ class MeshWorkloadTest {
         .anyMatch(violation -> violation.startsWith("Holder of item/"))
         .anyMatch(violation -> violation.startsWith("player/2 gold"));
     assertThat(trade.resultCheck().test(result)).as("the same move counts again").isFalse();
+  }
+
+  @Test
+  void tradesEveryItemOfTheTradeWorkloadBeforeAnyAgain() throws IOException {
+    var workload = new MeshWorkload(MeshProfile.TRADE, 0.001, 0);
+    SimulatedClient player =
+        new GeneratedWorld(workload, GeneratedWorld.generateLines(workload)).getPlayer(1);
+    List<String> items = new ArrayList<>();
+    int tradeCount = 0;
+    for (int count = 0; count < 2000; count++) {
+      Command command = player.createNextCommand();
+      if (command.method().equals("trade")) {
+        tradeCount++;
+        items.addAll(JSON.readTree(command.arguments()).findValuesAsText("item"));
+        // Any reply ends the trade, which makes its items available again.
+        assertThat(command.resultCheck()).rejects(JSON.createObjectNode());
+      }
+    }
+
+    assertThat(tradeCount).isBetween(450, 550);
+    assertThat(items.subList(0, 40)).doesNotHaveDuplicates().isEqualTo(items.subList(40, 80));
   }
 
   private Command drawCommand(String method) {

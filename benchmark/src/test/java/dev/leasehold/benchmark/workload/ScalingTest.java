@@ -3,6 +3,7 @@ package dev.leasehold.benchmark.workload;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.benchmark.load.ZipfDistribution;
+import dev.leasehold.benchmark.mesh.MeshProfile;
 import dev.leasehold.benchmark.mesh.MeshWorkload;
 import dev.leasehold.benchmark.world.WorldWorkload;
 import java.util.ArrayList;
@@ -22,7 +23,8 @@ class ScalingTest {
   @Test
   void generatesTheSameObjectsAsEarlierVersionsUpToScaleOne() {
     assertThat(sumChecksums(new WorldWorkload(0.01, 0, 0, false))).isEqualTo(178_042_640_765L);
-    assertThat(sumChecksums(new MeshWorkload(0.01, 0))).isEqualTo(134_139_716_090L);
+    assertThat(sumChecksums(new MeshWorkload(MeshProfile.MESH, 0.01, 0)))
+        .isEqualTo(134_139_716_090L);
   }
 
   @ParameterizedTest

@@ -99,6 +99,33 @@ class ExampleWorldClusterTest {
   }
 
   @Test
+  void benchVerifiesTradesAcrossASlowWorkerAndALostGateway() throws Exception {
+    JsonNode report =
+        CommandResult.execute(
+                "bench",
+                "--workload=trade",
+                "--scale=0.001",
+                "--workers=2",
+                "--stores=1",
+                "--gateways=2",
+                "--warm-up=0.3",
+                "--duration=1",
+                "--faults=worker-slow,gateway-kill",
+                "--fault-duration=1",
+                "--repair-duration=0.1",
+                "--json",
+                "--data-dir",
+                directory.resolve("cluster"))
+            .requireJson();
+
+    assertThat(report.get("violations")).isEmpty();
+    assertThat(report.get("phases"))
+        .anyMatch(phase -> phase.at("/commandsByMethod/trade/count").intValue() > 0);
+    assertThat(report.at("/phases/5/recovery/partSeconds/writes").doubleValue()).isPositive();
+    assertThat(report.at("/breakdown/slowestNodes").findValuesAsText("role")).contains("gateway");
+  }
+
+  @Test
   void benchStoreDeliversEachMessageOnceAcrossShardsAndABacklog() throws Exception {
     JsonNode report =
         CommandResult.execute(
