@@ -108,6 +108,21 @@ tests:
             exp_annotations: { summary: "60000 calls and messages wait on a." }
   - interval: 30s
     input_series:
+      - series: leasehold_script_kept_changes_total{function=""}
+        values: 0x90
+      - series: leasehold_script_kept_changes_total{function="player.upgrade"}
+        values: _x20 1x70
+    alert_rule_test:
+      - { alertname: LeaseholdKeptChanges, eval_time: 9m }
+      - alertname: LeaseholdKeptChanges
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: { function: player.upgrade }
+            exp_annotations:
+              summary: "player.upgrade failed after a wait and a change, which stays. See 'leasehold logs'."
+      - { alertname: LeaseholdKeptChanges, eval_time: 30m }
+  - interval: 30s
+    input_series:
       - series: leasehold_script_errors_total{release="7"}
         values: 0+1x20 80+60x60
     alert_rule_test:

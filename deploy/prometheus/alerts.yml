@@ -83,6 +83,12 @@ groups:
         expr: leasehold_shard_permanent_call_bytes > leasehold_shard_permanent_call_limit_bytes / 2
         annotations:
           summary: "Shard {{ $labels.shard }} will refuse new call IDs other than UUIDv7s. Use those, or add disk space."
+      - alert: LeaseholdKeptChanges
+        expr: >-
+          count by (function) (increase(leasehold_script_kept_changes_total[15m]) > 0
+          or (leasehold_script_kept_changes_total > 0 unless leasehold_script_kept_changes_total offset 15m))
+        annotations:
+          summary: "{{ $labels.function }} failed after a wait and a change, which stays. See 'leasehold logs'."
       - alert: LeaseholdScriptErrors
         expr: sum by (job, release) (rate(leasehold_script_errors_total[2m])) > 1
         for: 2m

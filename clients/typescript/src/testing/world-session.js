@@ -132,5 +132,7 @@ function describeErrors(errors) {
   const lines = errors
     .slice(0, MAX_LISTED_ERROR_COUNT)
     .map(({ objectId, method, message }) => `${objectId} ${method}: ${message}`);
-  return new Error([`${errors.length} handler(s) failed with no caller to receive the error:`, ...lines].join("\n"));
+  return new Error(
+    [`${errors.length} handler(s) failed with no caller to receive the error, or kept a change:`, ...lines].join("\n"),
+  );
 }

@@ -64,6 +64,14 @@ export default defineObject({
         ctx.state.entries.push("finally");
       }
     },
+    async countInAtomicBlocks(ctx, { count }) {
+      ctx.state.count = 0;
+      for (let index = 0; index < count; index++) {
+        const block = () => (ctx.state.count++, index % 2 === 0 || refuse("odd"));
+        await ctx.atomic(block).catch(() => {});
+      }
+      return ctx.state.count;
+    },
     async failBesideAtomicBlock(ctx) {
       await ctx.call("actor/b", "fail").catch((error) => ctx.state.entries.push(`${error.isAfterSuspension}`));
       ctx.atomic(() => ctx.state.entries.push("atomic"));

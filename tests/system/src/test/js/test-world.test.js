@@ -142,14 +142,17 @@ test("runs the latest release of an object's stateVersion while its migration wa
 });
 
 test("exposes a result that depends on a mutable module only with failoverAtEveryAwait", async (context) => {
+  const errors = [];
+  const onError = ({ message }) => errors.push(message);
   const storeTwice = async (failoverAtEveryAwait) => {
     const settings = { "leasehold.json": '{"mutableModules": ["scripts/lib/cache.js"]}' };
-    const world = await startWorld(context, { failoverAtEveryAwait }, settings);
+    const world = await startWorld(context, { failoverAtEveryAwait, onError }, settings);
     assert.equal((await world.call("box/1", "storeCached")).result, 1);
     return world.call("box/2", "storeCached");
   };
   assert.equal((await storeTwice(false)).result, 2);
   await assert.rejects(storeTwice(true), { code: "script_error", message: /replay/i });
+  assert.match(errors.join(), /^The handler was terminated/);
 });
 
 test("runs ticks and distant timers at their time", async (context) => {
@@ -198,6 +201,34 @@ test("reports the error of a send, and ends an infinite loop", async (context) =
     [["script_error", "box/receiver"]],
   );
   await assert.rejects(world.call("box/1", "loop"), /CPU limit/);
+});
+
+test("rejects the next request after a failure that has kept a change", async (context) => {
+  const world = await startWorld(context, undefined, {
+    "scripts/hero.js": `import { defineObject, refuse } from "leasehold";
+      const rules = { fail: () => refuse("no"), crash: () => null.level };
+      export default defineObject({
+        init: () => ({ level: 1 }),
+        methods: {
+          async upgrade(ctx, { rule }) { await ctx.sleep(1); ctx.state.level += 1; rules[rule](); },
+          async upgradeAtomically(ctx) { await ctx.atomic(() => { ctx.state.level += 1; refuse("no"); }); },
+          async refund(ctx) { try { await ctx.sleep(1); refuse("no"); } finally { ctx.state.level -= 1; } },
+          async upgradeOnPurpose(ctx) {
+            await ctx.sleep(1);
+            ctx.state.level += 10; //! keep-changes
+            refuse("no");
+          },
+        },
+      });`,
+  });
+  for (const rule of ["fail", "crash"]) {
+    await assert.rejects(world.call("hero/1", "upgrade", { rule }));
+    await assert.rejects(world.waitUntilIdle(), /hero\/1 upgrade: The handler failed after a change/);
+  }
+  for (const method of ["upgradeAtomically", "refund", "upgradeOnPurpose"]) {
+    await assert.rejects(world.call("hero/1", method), { reason: "no" });
+  }
+  assert.equal((await world.inspect("hero/1")).state.level, 12);
 });
 
 test("rejects the next request after an error that no caller has received", async (context) => {

@@ -19,6 +19,7 @@ import dev.leasehold.cli.admin.TicksCommand;
 import dev.leasehold.cli.admin.TokenCommand;
 import dev.leasehold.cli.admin.TopCommand;
 import dev.leasehold.cli.admin.TraceCommand;
+import dev.leasehold.cli.admin.ValidateCommand;
 import dev.leasehold.cli.admin.WaitIdleCommand;
 import dev.leasehold.cli.cluster.ClusterCommand;
 import dev.leasehold.cli.data.AuditCommand;
@@ -51,6 +52,7 @@ import picocli.CommandLine.Command;
       WorkerCommand.class,
       GatewayCommand.class,
       CertificatesCommand.class,
+      ValidateCommand.class,
       DeployCommand.class,
       PromoteCommand.class,
       RollbackCommand.class,

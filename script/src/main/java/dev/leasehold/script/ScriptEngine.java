@@ -2,6 +2,7 @@ package dev.leasehold.script;
 
 import dev.leasehold.protocol.release.Release;
 import dev.leasehold.protocol.release.ReleaseManifest;
+import dev.leasehold.script.check.KeptChangeCheck;
 import dev.leasehold.script.engine.GraalEngine;
 import dev.leasehold.script.engine.ReleaseValidator;
 import dev.leasehold.script.limits.Watchdog;
@@ -52,6 +53,13 @@ public interface ScriptEngine extends AutoCloseable {
    */
   static ReleaseManifest validate(Map<String, String> sources, long loadTimeMillis) {
     return ReleaseValidator.validateSources(sources, loadTimeMillis);
+  }
+
+  /** Like {@link #validate}, and also refuses the handlers that {@link KeptChangeCheck} finds. */
+  static ReleaseManifest validateDeployment(Map<String, String> sources, long loadTimeMillis) {
+    ReleaseManifest manifest = validate(sources, loadTimeMillis);
+    KeptChangeCheck.requireNoErrors(sources);
+    return manifest;
   }
 
   /** Validates with the load time 0, so that the manifest depends only on {@code sources}. */

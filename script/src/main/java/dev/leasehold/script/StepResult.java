@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param termination set if the handler had suspended, and ends without running further code
  * @param hasKeptChanges whether {@code failure} came after a change of this step, which is saved.
  *     The changes of a {@code catch} or {@code finally} that a rejection or refusal has led to do
- *     not count
+ *     not count, nor do those of a handler that the script marks
  */
 public record StepResult(
     long handlerId,

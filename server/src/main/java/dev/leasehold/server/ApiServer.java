@@ -1,9 +1,5 @@
 package dev.leasehold.server;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.leasehold.gateway.ApiException;
 import dev.leasehold.gateway.GatewayConfig;
 import dev.leasehold.gateway.GatewayServer;
 import dev.leasehold.gateway.admin.AdminRoutes;
@@ -11,13 +7,9 @@ import dev.leasehold.gateway.admin.ClusterAccess;
 import dev.leasehold.gateway.admin.Deployer;
 import dev.leasehold.gateway.http.ProbeRoutes;
 import dev.leasehold.gateway.http.Routes;
-import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.FormatVersions;
 import dev.leasehold.protocol.control.NodeInfo;
 import dev.leasehold.protocol.control.NodeRole;
-import dev.leasehold.protocol.release.Release;
-import dev.leasehold.script.InvalidReleaseException;
-import dev.leasehold.script.ScriptEngine;
 import dev.leasehold.server.data.DataRoutes;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.worker.lease.GatewayLinks;
@@ -27,9 +19,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.SortedMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -107,7 +97,7 @@ final class ApiServer implements AutoCloseable {
     deployer =
         new Deployer(
             cluster,
-            sources -> compileRelease(sources, cluster.getTimeMillis()),
+            new ScriptReleaseCompiler(cluster::getTimeMillis),
             new ScriptObjectCopies(),
             gateway::callObject);
   }
@@ -146,19 +136,5 @@ final class ApiServer implements AutoCloseable {
             LOGGER.error("Cannot write the admin token file {}: {}", file, e.toString());
           }
         });
-  }
-
-  private static Release compileRelease(SortedMap<String, String> sources, long timeMillis) {
-    try {
-      return new Release(0, sources, ScriptEngine.validate(sources, timeMillis));
-    } catch (InvalidReleaseException e) {
-      byte[] details =
-          new ObjectMapper()
-              .valueToTree(Map.of("errors", e.getErrors()))
-              .toString()
-              .getBytes(UTF_8);
-      throw new ApiException(
-          ErrorCode.INVALID_REQUEST, String.valueOf(e.getMessage()), "invalid_release", details);
-    }
   }
 }

@@ -15,6 +15,7 @@ import dev.leasehold.server.logging.LogConfigurator;
 import dev.leasehold.store.StoreNode;
 import dev.leasehold.store.StoreNodeConfig;
 import dev.leasehold.store.migration.Upgrade;
+import dev.leasehold.store.migration.UpgradeCheck;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.control.ControlClient;
 import dev.leasehold.transport.control.NodeAgent;
@@ -46,13 +47,15 @@ public final class StoreProcess implements NodeAgent, AutoCloseable {
    * Starts the node, whose replicas recover in the background. After an exception the process must
    * exit.
    */
-  public StoreProcess(NodeOptions node, StoreNodeConfig config, int httpPort) throws IOException {
+  public StoreProcess(
+      NodeOptions node, StoreNodeConfig config, int httpPort, UpgradeCheck upgradeCheck)
+      throws IOException {
     this.config = config;
     NettyNetwork network = node.createNetwork();
     InetSocketAddress httpAddress = network.resolveAddress(node.host + ":" + httpPort);
     PrivateFiles.createDirectories(config.dataDirectory());
     Metrics.addRegistry(metrics.getRegistry()); // For the timer of the logs' syncs.
-    Upgrade.checkDataDirectory(config, network, _ -> {});
+    Upgrade.checkDataDirectory(config, network, upgradeCheck);
     store = StoreNode.start(config, network, metrics.getRegistry(), StoreProcess::haltProcess);
 
     Routes routes = new Routes();

@@ -34,6 +34,7 @@ export default defineObject({
       await ctx.call(target, "increment", {});
       ctx.state.count += 10;
       ctx.send(target, "increment", {});
+      //! keep-changes
       throw new Error("second turn");
     },
 

@@ -54,6 +54,9 @@ public final class LocalCluster implements AutoCloseable {
   private volatile ClusterLayout layout;
   private @Nullable HttpClient http;
 
+  /** Follows the other arguments of the store nodes that this instance starts. */
+  private List<String> extraStoreArguments = List.of();
+
   private LocalCluster(Path directory, ClusterLayout layout) throws IOException {
     this.directory = directory.toRealPath();
     this.layout = layout;
@@ -361,7 +364,15 @@ public final class LocalCluster implements AutoCloseable {
     if (findProcess(name).isPresent()) {
       throw new IOException(name + " is already running");
     }
-    getProcess(name).start(commandLines.buildJvmOptions(node), commandLines.buildArguments(node));
+    List<String> arguments = new ArrayList<>(commandLines.buildArguments(node));
+    if (node.role() == NodeRole.STORE) {
+      arguments.addAll(extraStoreArguments);
+    }
+    getProcess(name).start(commandLines.buildJvmOptions(node), arguments);
+  }
+
+  public void setExtraStoreArguments(List<String> arguments) {
+    extraStoreArguments = List.copyOf(arguments);
   }
 
   /** Waits until every node is ready. Fails at once, with its log, if one has no process. */

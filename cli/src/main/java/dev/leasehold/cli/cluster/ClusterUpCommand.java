@@ -8,6 +8,7 @@ import dev.leasehold.admin.cluster.LocalCluster;
 import dev.leasehold.admin.cluster.LocalNode;
 import dev.leasehold.admin.data.Restorer;
 import dev.leasehold.cli.OutputOptions;
+import dev.leasehold.cli.UpgradeOptions;
 import dev.leasehold.protocol.control.NodeRole;
 import dev.leasehold.store.StoreNodeConfig;
 import java.io.IOException;
@@ -84,6 +85,8 @@ final class ClusterUpCommand implements Callable<Integer> {
 
   @Mixin private final OutputOptions output = new OutputOptions();
 
+  @Mixin private final UpgradeOptions upgrade = new UpgradeOptions();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (worldDirectory != null) {
@@ -111,6 +114,7 @@ final class ClusterUpCommand implements Callable<Integer> {
         cluster.configureGameDirectory(worldDirectory);
       }
       Restorer.seedStagedBackup(cluster, output.getErrorWriter()::println);
+      cluster.setExtraStoreArguments(List.of(upgrade.formatArgument()));
       startCluster(cluster);
       JsonNode status = cluster.getStatus();
       output.print(

@@ -7,6 +7,7 @@ import dev.leasehold.admin.data.BackupReader;
 import dev.leasehold.admin.data.BackupWriter;
 import dev.leasehold.admin.data.Restorer;
 import dev.leasehold.cli.OutputOptions;
+import dev.leasehold.cli.UpgradeOptions;
 import dev.leasehold.protocol.auth.IdentityProvider;
 import dev.leasehold.protocol.auth.TokenKey;
 import java.io.IOException;
@@ -60,6 +61,8 @@ public final class RestoreCommand implements Callable<Integer> {
           "Keep these token keys of the backup, so that their tokens and login servers work with the new cluster. Without IDs, list the keys and fail. By default the cluster has only a new key.")
   private @Nullable List<String> requestedKeyIds;
 
+  @Mixin private final UpgradeOptions upgrade = new UpgradeOptions();
+
   @Mixin private final OutputOptions output = new OutputOptions();
 
   @Override
@@ -71,6 +74,7 @@ public final class RestoreCommand implements Callable<Integer> {
     BackupReader backup = new BackupReader(backupDirectory);
     BackupManifest manifest = backup.getManifest();
     List<String> keptKeyIds = selectKeyIds(backup);
+    backup.checkUpgrade(upgrade.getCheck());
     ObjectNode result =
         JsonNodeFactory.instance
             .objectNode()

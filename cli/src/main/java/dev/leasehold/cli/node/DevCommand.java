@@ -12,6 +12,7 @@ import dev.leasehold.admin.data.Restorer;
 import dev.leasehold.cli.ClusterOptions;
 import dev.leasehold.cli.Installation;
 import dev.leasehold.cli.Table;
+import dev.leasehold.cli.UpgradeOptions;
 import dev.leasehold.cli.cluster.DirectoryLock;
 import dev.leasehold.protocol.control.ScriptLogEntry;
 import dev.leasehold.server.WorkerProcess;
@@ -27,9 +28,11 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -66,6 +69,8 @@ public final class DevCommand implements Callable<Integer> {
 
   @CommandLine.Spec private CommandLine.Model.@Nullable CommandSpec specification;
 
+  @Mixin private final UpgradeOptions upgrade = new UpgradeOptions();
+
   @Override
   public Integer call() throws Exception {
     CommandLine command = requireNonNull(specification).commandLine();
@@ -83,7 +88,9 @@ public final class DevCommand implements Callable<Integer> {
         Files.writeString(directory.resolve(".gitignore"), "*\n");
       }
       LocalCluster cluster = prepareCluster(directory);
-      CommandLine.populateCommand(new StoreCommand(), listOptions(cluster, cluster.getStores()))
+      CommandLine.populateCommand(
+              new StoreCommand(),
+              listOptions(cluster, cluster.getStores(), upgrade.formatArgument()))
           .startNode();
       WorkerProcess worker =
           CommandLine.populateCommand(
@@ -131,9 +138,11 @@ public final class DevCommand implements Callable<Integer> {
     return cluster;
   }
 
-  private static String[] listOptions(LocalCluster cluster, List<LocalNode> nodes) {
-    return cluster.getCommandLines().buildArguments(nodes.getFirst()).stream()
-        .skip(1)
+  private static String[] listOptions(
+      LocalCluster cluster, List<LocalNode> nodes, String... others) {
+    return Stream.concat(
+            cluster.getCommandLines().buildArguments(nodes.getFirst()).stream().skip(1),
+            Stream.of(others))
         .toArray(String[]::new);
   }
 

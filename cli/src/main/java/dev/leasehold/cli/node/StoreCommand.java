@@ -1,5 +1,6 @@
 package dev.leasehold.cli.node;
 
+import dev.leasehold.cli.UpgradeOptions;
 import dev.leasehold.server.NodeOptions;
 import dev.leasehold.server.NodeProcesses;
 import dev.leasehold.server.StoreProcess;
@@ -86,6 +87,8 @@ public final class StoreCommand implements Callable<Integer> {
       description = "Log growth between checkpoints, over all shards. Default: ${DEFAULT-VALUE}.")
   private long checkpointLogBytes = StoreNodeConfig.DEFAULT_CHECKPOINT_LOG_BYTES;
 
+  @Mixin private final UpgradeOptions upgrade = new UpgradeOptions();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     LogConfigurator.useJsonLines(node.name);
@@ -120,6 +123,7 @@ public final class StoreCommand implements Callable<Integer> {
             canBootstrap,
             checkpointLogBytes,
             replicaCount);
-    return new StoreProcess(node, config, httpPort == null ? listenPort + 1 : httpPort);
+    return new StoreProcess(
+        node, config, httpPort == null ? listenPort + 1 : httpPort, upgrade.getCheck());
   }
 }

@@ -100,6 +100,7 @@ public final class Deployer {
     Release target = cluster.fetchRelease(number);
     if (options.checks() != DeploymentOptions.Checks.NONE) {
       requireKnownStateVersions(running.active(), target);
+      compiler.checkStoredRelease(target);
     }
     return deployRelease(
         running,

@@ -7,7 +7,6 @@ import java.util.SortedMap;
  * Validates scripts. The gateway module does not depend on the script engine, so the process
  * supplies this.
  */
-@FunctionalInterface
 public interface ReleaseCompiler {
   /**
    * Returns an unnumbered release of {@code sources}, which are keyed by path.
@@ -15,4 +14,7 @@ public interface ReleaseCompiler {
    * @throws ApiException with the file and line of the first error
    */
   Release compileRelease(SortedMap<String, String> sources);
+
+  /** Like {@link #compileRelease}, with only the rules that a stored release may predate. */
+  void checkStoredRelease(Release release);
 }

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
@@ -195,9 +196,19 @@ class ReleaseCheckTest {
         .requireCompatibility(DeploymentOptions.Checks.MIGRATIONS_AND_METHODS);
   }
 
-  @SuppressWarnings("NullAway") // A rollback compiles nothing, and there is no object to call.
+  @SuppressWarnings("NullAway") // There is no object to call.
   private void checkRollback(int targetNumber, DeploymentOptions.Checks checks) {
-    new Deployer(new FakeCluster(), null, new FakeCopies(), null)
+    ReleaseCompiler compiler =
+        new ReleaseCompiler() {
+          @Override
+          public Release compileRelease(SortedMap<String, String> sources) {
+            throw new AssertionError("A rollback compiles nothing");
+          }
+
+          @Override
+          public void checkStoredRelease(Release release) {}
+        };
+    new Deployer(new FakeCluster(), compiler, new FakeCopies(), null)
         .rollBack(targetNumber, new DeploymentOptions(checks, null, /* isDryRun= */ true));
   }
 

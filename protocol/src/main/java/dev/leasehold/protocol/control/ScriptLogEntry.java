@@ -17,4 +17,8 @@ public record ScriptLogEntry(
     int release,
     String message) {
   public static final String SCRIPT_ERROR = "script_error";
+
+  /** Begins the warning about a handler that failed after a wait and a change. */
+  public static final String KEPT_CHANGES_PREFIX =
+      "The handler failed after a change, which stays because it had waited. Check before the change, use ctx.atomic, or mark the line with \"//! keep-changes\". The error: ";
 }

@@ -10,6 +10,7 @@ import dev.leasehold.protocol.release.ReleaseManifest;
 import dev.leasehold.script.AbandonedStepError;
 import dev.leasehold.script.InvalidReleaseException;
 import dev.leasehold.script.LoadedRelease;
+import dev.leasehold.script.check.KeptChangeCheck;
 import dev.leasehold.script.compiler.ScriptCompiler;
 import dev.leasehold.script.graal.ContainerFunctions;
 import dev.leasehold.script.graal.Execution;
@@ -68,6 +69,10 @@ final class GraalRelease implements LoadedRelease {
 
   private final Consumer<GraalRelease> onClose;
   private final Map<String, ObjectType> types = new LinkedHashMap<>();
+
+  /** See {@link KeptChangeCheck#listMarkedHandlers}; null until it is needed. */
+  private @Nullable Set<String> markedHandlers;
+
   private @Nullable Step currentStep;
   private DeltaBuffer deltaBuffer = new DeltaBuffer();
 
@@ -301,6 +306,16 @@ final class GraalRelease implements LoadedRelease {
   Observation.Checksum computeChecksum(Continuation continuation) {
     return new Observation.Checksum(
         getChecksumLayout(), localsChecksum.computeChecksum(continuation.listRoots()));
+  }
+
+  /**
+   * Returns whether the script marks the changes that a failure of this handler keeps as intended.
+   */
+  boolean isMarked(ObjectType type, String handlerName) {
+    if (markedHandlers == null) {
+      markedHandlers = KeptChangeCheck.listMarkedHandlers(release.sources());
+    }
+    return markedHandlers.contains(type.path + ":" + handlerName);
   }
 
   boolean isDeterministic() {

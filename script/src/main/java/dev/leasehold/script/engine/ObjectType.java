@@ -40,7 +40,7 @@ final class ObjectType {
           TypeManifest.CAN_SUBSCRIBE);
 
   final TypeManifest manifest;
-  private final String path;
+  final String path;
   private final Map<String, EntryPoint> members;
   private final Map<String, EntryPoint> methods;
   private final Map<String, EntryPoint> queries;

@@ -484,7 +484,8 @@ sealed class Step permits RerunStep {
   boolean hasKeptChanges() {
     return hasFailedAfterChange
         && !undone
-        && (changes.length > 0 || hostAccess.getEffectCount() > 0);
+        && (changes.length > 0 || hostAccess.getEffectCount() > 0)
+        && !release.isMarked(getType(), handler.invocation.name());
   }
 
   /** Undoes the step for a reason that the script cannot catch. */

@@ -47,7 +47,7 @@ public final class ReleaseSources {
   private final Map<String, NavigableMap<Integer, Position>> lineMaps = new HashMap<>();
 
   /** A line of a file that the author has. */
-  record Position(String file, int line) {
+  public record Position(String file, int line) {
     // The + operator would link a call site, for which the stack may be too full.
     @Override
     public String toString() {
@@ -170,13 +170,13 @@ public final class ReleaseSources {
   }
 
   /** Lists the paths that {@code specifier} can mean in the module {@code referrer}. */
-  List<String> listImportCandidates(String referrer, String specifier) {
+  public List<String> listImportCandidates(String referrer, String specifier) {
     return BundlerComments.listImportCandidates(
         texts.getOrDefault(referrer, ""), referrer, specifier);
   }
 
   /** Translates a line of a transpiled or bundled file. */
-  Position findOrigin(String path, int line) {
+  public Position findOrigin(String path, int line) {
     NavigableMap<Integer, Position> lineMap = lineMaps.get(path);
     Map.Entry<Integer, Position> run = lineMap == null ? null : lineMap.floorEntry(line);
     return run == null
@@ -184,7 +184,7 @@ public final class ReleaseSources {
         : new Position(run.getValue().file, run.getValue().line + line - run.getKey());
   }
 
-  void loadLineMap(String path) {
+  public void loadLineMap(String path) {
     NavigableMap<Integer, Position> lineMap = new TreeMap<>();
     Pattern runPattern = Pattern.compile("(\\d{1,9}):(\\d{1,9}):" + BundlerComments.ENCODED_TEXT);
     String file = path;

@@ -7,6 +7,7 @@ import dev.leasehold.script.StepResult;
 import java.util.Base64;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 
 /** A handler that version 0.1.0 suspended finishes as it would have on that version. */
@@ -38,5 +39,16 @@ class LegacyReplayTest {
     assertThat(step.hasReply() ? TestObject.getResult(step) : "replied earlier")
         .isEqualTo(expectedResult);
     assertThat(object.getState()).isEqualTo(expectedState);
+  }
+
+  /** Version 0.2.0 has saved the whole failed turn of {@code failOneBranch}, with its mint. */
+  @Test
+  void replaysFailedTurnThatVersion020Saved() {
+    LoadedRelease release = TestObject.compile(TestObject.readResource("failed-turns.js"));
+    TestObject object = new TestObject(release, ReloadMode.FROM_DELTAS);
+    object.loadLog(
+        "EAASAQMHAgABDmVudHJpZXMIAwAAAQEGAQECDWZhaWxPbmVCcmFuY2gCe30AAAEqAwEAAICmpR8AAAMBAQACe30BAOgHmYOIBgEQAwIAAQEABg5maW5hbGx5AA==");
+    object.saveStep(object.instance.resolve(1, 1, new byte[0], object.host));
+    assertThat(object.getState()).isEqualTo("{'entries':['finally','sibling']}");
   }
 }

@@ -46,7 +46,9 @@ final class ReleaseLibrary {
         new ReleaseKey(number, sources),
         _ ->
             new Release(
-                number, sources, ScriptEngine.validate(sources, VirtualClock.START_TIME_MILLIS)));
+                number,
+                sources,
+                ScriptEngine.validateDeployment(sources, VirtualClock.START_TIME_MILLIS)));
   }
 
   /** Equal results are the same instance, which the shared engine compiles once. */

@@ -13,7 +13,7 @@ import java.util.Set;
 
 /**
  * Finds the failures that no caller receives: dead letters, and errors of the functions that the
- * runtime starts and keeps no dead letter for.
+ * runtime starts and keeps no dead letter for. It also finds those that keep a change.
  */
 final class UncaughtErrors {
   /** Above the simulated time from a turn to its commit. */
@@ -46,8 +46,9 @@ final class UncaughtErrors {
     cluster.getScriptLog().stream()
         .filter(
             entry ->
-                entry.level().equals(ScriptLogEntry.SCRIPT_ERROR)
-                    && FUNCTIONS_WITHOUT_CALLER.contains(entry.method()))
+                (entry.level().equals(ScriptLogEntry.SCRIPT_ERROR)
+                        && FUNCTIONS_WITHOUT_CALLER.contains(entry.method()))
+                    || entry.message().startsWith(ScriptLogEntry.KEPT_CHANGES_PREFIX))
         .map(entry -> new UncaughtError(entry.objectId(), entry.method(), entry.message()))
         .forEach(errors::add);
     return errors;

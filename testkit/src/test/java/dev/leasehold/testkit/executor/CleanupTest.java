@@ -46,6 +46,28 @@ class CleanupTest extends ExecutorTestBase {
     assertThat(listDeadLetters()).isEmpty();
   }
 
+  /** So many blocks take several turn records, between which the object moves. */
+  @Test
+  void runsEachAtomicBlockOnceAcrossWorkers() {
+    call("actor/a", "append", "{'entry':'first'}");
+    String owner = inspect("actor/a").get("worker").asText();
+    submitCall("actor/a", "countInAtomicBlocks", "{'count':6000}");
+    assertThat(inspect("actor/a").at("/state/count").asInt()).isBetween(1, 2999);
+    cluster.killNode(owner);
+    cluster.runFor(Duration.ofSeconds(8));
+    assertThat(inspect("actor/a").at("/state/count").asInt()).isEqualTo(3000);
+    assertThat(inspect("actor/a").get("suspendedHandlerCount").asInt()).isZero();
+  }
+
+  @Test
+  void pendingCancellationSurvivesMove() {
+    submitCall("actor/a", "callAndSleep", "{}");
+    assertThat(cancelHandler(false)).isEqualTo("pending");
+    cluster.waitFor(cluster.drainWorker(inspect("actor/a").get("worker").asText()));
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(getEntries("actor/a")).containsExactly("requested true", "finally");
+  }
+
   @Test
   void cancellationRejectsPendingSleep() {
     var pending = submitCall("actor/a", "refuseWithFinally", "{'delayMs':600000}");

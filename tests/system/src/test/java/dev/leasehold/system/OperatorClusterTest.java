@@ -471,6 +471,33 @@ class OperatorClusterTest {
   }
 
   @Test
+  void refusesHandlerThatKeepsChangeOfflineAndAtDeployment() throws Exception {
+    Path world = directory.resolve("kept-changes");
+    Path script = Files.createDirectories(world.resolve("scripts")).resolve("hero.js");
+    String source =
+        """
+        import { defineObject } from "leasehold";
+        export default defineObject({ methods: { async upgrade(ctx) {
+          await ctx.sleep(1);
+          ctx.state.level = 2;
+          ctx.balances.burn("gold", 12);
+        } } });
+        """;
+    Files.writeString(script, source);
+    for (CommandResult result :
+        List.of(
+            CommandResult.execute("validate", world),
+            runCommand("deploy", world, "--dry-run", "--force"))) {
+      assertThat(result.requireFailure())
+          .contains("scripts/hero.js:5", "ctx.atomic", "//! keep-changes");
+    }
+
+    Files.writeString(script, source.replace("= 2;", "= 2; //! keep-changes"));
+    CommandResult.execute("validate", world).requireSuccess();
+    runCommand("deploy", world, "--dry-run", "--force").requireSuccess();
+  }
+
+  @Test
   void refundsOnceAfterCancelledDelivery() throws Exception {
     try (ExecutorService threads = Executors.newCachedThreadPool()) {
       var call =

@@ -14,6 +14,7 @@ import dev.leasehold.object.log.ObjectLog;
 import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.store.node.DataDirectory;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.machine.Polling;
 import dev.leasehold.transport.netty.NettyEventLoop;
@@ -45,6 +46,8 @@ final class StoredFormatClusterTest {
   private static final Path RESOURCES = Path.of("src/test/resources");
 
   /** The 0.1.0 archive's world, which later ones extend. */
+  private static final String ACCEPTANCE = "--accept-kept-changes=all";
+
   private static final Path WORLD = Release.V0_1_0.getDirectory();
 
   private static final int GATE_COUNT = 24;
@@ -150,9 +153,45 @@ final class StoredFormatClusterTest {
     extractDataDirectory(release.getArchive());
     try (LocalCluster cluster = LocalCluster.open(directory)) {
       cluster.completeBootstrap();
+      cluster.setExtraStoreArguments(List.of(ACCEPTANCE));
       cluster.startMissingNodes();
       cluster.waitUntilReady();
       finishOpenWork(cluster, release);
+    }
+  }
+
+  @Test
+  void stopsUpgradeAndRestoreOfScriptsThatKeepChanges() throws Exception {
+    Release release = Release.V0_4_0;
+    LocalCluster.create(directory, new ClusterSize(1, 1, release.shardCount), 0);
+    extractDataDirectory(release.getArchive());
+    Path restored = directory.resolve("restored");
+    try (LocalCluster cluster = LocalCluster.open(directory)) {
+      cluster.completeBootstrap();
+      Path storeDirectory = directory.resolve(cluster.getStores().getFirst().name());
+      List<String> refusals =
+          List.of(
+              CommandResult.execute(
+                      "cluster", "up", "--data-dir", directory, "--accept-kept-changes=superseded")
+                  .requireFailure(),
+              CommandResult.execute(
+                      "restore",
+                      extractPath(release.getArchive(), "backup"),
+                      "--data-dir",
+                      restored)
+                  .requireFailure());
+      assertThat(refusals)
+          .allSatisfy(
+              text ->
+                  assertThat(text).contains("scripts/merchant.js:", "--accept-kept-changes all"));
+      assertThat(DataDirectory.hasEarlierFormat(storeDirectory)).isTrue();
+      assertThat(restored).doesNotExist();
+
+      CommandResult.execute("cluster", "up", "--data-dir", directory, ACCEPTANCE).requireSuccess();
+      int acceptedNumber =
+          runCommand(cluster, "releases").requireJson().path("activeRelease").asInt();
+      assertThat(runCommand(cluster, "rollback", acceptedNumber).requireFailure())
+          .contains("scripts/merchant.js:", "--force");
     }
   }
 
@@ -169,7 +208,8 @@ final class StoredFormatClusterTest {
             CommandResult.execute("restore", backup, "--data-dir", restored, "--keep-keys=unknown")
                 .requireFailure())
         .contains(listedKeyId);
-    CommandResult.execute("restore", backup, "--data-dir", restored, "--keep-keys", listedKeyId)
+    CommandResult.execute(
+            "restore", backup, "--data-dir", restored, "--keep-keys", listedKeyId, ACCEPTANCE)
         .requireSuccess();
     CommandResult startup =
         CommandResult.execute(

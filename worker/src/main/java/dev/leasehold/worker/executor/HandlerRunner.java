@@ -7,6 +7,7 @@ import dev.leasehold.object.exchange.ExchangeAgent;
 import dev.leasehold.object.exchange.OperationId;
 import dev.leasehold.object.schedule.SleepTable;
 import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.control.ScriptLogEntry;
 import dev.leasehold.protocol.object.DeadLetterContent;
 import dev.leasehold.protocol.object.ObjectReply;
@@ -566,6 +567,11 @@ final class HandlerRunner {
     }
     if (result.unhandledFailure() != null) {
       reportUnhandledFailure(handler, result.unhandledFailure());
+    }
+    if (failure != null && result.hasKeptChanges()) {
+      String typeName = ObjectIds.getType(activation.objectId);
+      context.metrics().countKeptChanges(typeName + "." + handler.method());
+      host.log("warn", ScriptLogEntry.KEPT_CHANGES_PREFIX + failure.message());
     }
     if (termination != null) {
       reportTermination(handler, termination);

@@ -64,7 +64,8 @@ final class OperatorRequests {
             result = encodeJson(json -> writeHistory(activation, json));
         case ObjectRequest.Edit edit -> failure = editState(activation, edit);
         case ObjectRequest.CancelHandler cancel
-            when activation.getScript().getAttachment(cancel.handlerId()) == null ->
+            when cancel.handlerId() <= 0
+                || activation.getScript().getAttachment(cancel.handlerId()) == null ->
             failure =
                 RequestFailures.createNotFound(
                     activation.objectId + " has no suspended handler " + cancel.handlerId());

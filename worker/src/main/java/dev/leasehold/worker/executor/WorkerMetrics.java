@@ -15,6 +15,9 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** The meters that all executors of a process share. */
 public final class WorkerMetrics {
+  private static final String KEPT_CHANGES = "leasehold.script.kept.changes";
+  private static final int MAX_FUNCTION_COUNT = 100;
+
   /** One of this many inputs has its time in the mailbox recorded. */
   private static final int QUEUE_SAMPLE_INTERVAL = 16;
 
@@ -43,6 +46,7 @@ public final class WorkerMetrics {
   private final Timer commandQueueDelays;
   private final Timer messageQueueDelays;
   private final RecentSeries<Counter> scriptErrors;
+  private final RecentSeries<Counter> keptChanges;
   private final RecentSeries<DistributionSummary> feedLags;
   private final MeterRegistry registry;
 
@@ -56,6 +60,13 @@ public final class WorkerMetrics {
     feedLags = new RecentSeries<>(registry, MAX_TOPIC_COUNT, this::registerFeedLag);
     // Without a label, so that the metric exists on a healthy worker.
     registerFeedLag("");
+    keptChanges =
+        new RecentSeries<>(
+            registry,
+            MAX_FUNCTION_COUNT,
+            function -> registry.counter(KEPT_CHANGES, "function", function));
+    // The series of a function appears only with its first count.
+    registry.counter(KEPT_CHANGES, "function", "");
     turns = registerCounter("leasehold.turns", "Turns run, including reads");
     ticks = registerCounter("leasehold.ticks", "Ticks run");
     objectMessages =
@@ -121,6 +132,11 @@ public final class WorkerMetrics {
             "Unacknowledged entries of a topic that exceeds its retention, at each new entry")
         .tag("topic", topic)
         .register(registry);
+  }
+
+  /** See {@link dev.leasehold.script.StepResult#hasKeptChanges}. */
+  void countKeptChanges(String qualifiedName) {
+    keptChanges.getMeter(qualifiedName).increment();
   }
 
   private LongAdder registerCounter(String name, String description) {

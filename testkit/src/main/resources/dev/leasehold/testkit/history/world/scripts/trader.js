@@ -12,6 +12,7 @@ async function runLogged(ctx, token, action) {
     if (error.code !== "refused" && error.code !== "not_found") throw error;
     return [entered, appendEntry(ctx, `${token}/end`, { refusal: error.reason ?? error.code })];
   }
+  //! keep-changes: appendEntry throws only on state of the wrong version, which the checkers report.
   return [entered, ...nested, appendEntry(ctx, `${token}/end`)];
 }
 
