@@ -26,13 +26,10 @@ Models that read or tested the code reported these suspicions. A lead that prove
 | A chain of sends left no dead letter within 120 s | It had reached only 30,893 of its 50,000 hops |
 | A deferred rerun fails a running exchange of its handler, if a lock delays the rerun | No exchange failed in 200 simulated runs with 266 locks. By reading, a locked object resumes no handler |
 | An import in parts puts all timers into one part | Every later snapshot writes them in one record too, and the check refuses timers above the store's limit |
-| A replay with the other compiler setting diverges after [a withheld change](bugs/0.4.0/failed-turns.md#a-change-after-a-join-with-a-refused-branch-is-withheld) | It does not in `RefundTest`; the comparison's result is logged |
 | Java ignores `after` in the response to a resumed subscription | By reading, it differs only if a gap follows, which sets the position |
 
 ## From reading or seen once, not settled
 
-- By reading, a refund to a number above `Date.now()` passes as a deadline if it equals the milliseconds since the failed turn.
-- An error that is handled inside another cleanup got a needless dead letter. `recoverInsideFinally` and `recoverInsideCatch` of `RefundTest`, whose handlers succeed, get none; a later failure was not tried.
 - On a saturated machine, a shard stalled for 72 s after a store's clock stepped back. That fits [a corrected bug](bugs/0.5.0/after-0.4.0.md#a-backward-step-of-the-clock-postponed-replication), but was not reproduced.
 - Two concurrent `node remove` commands can both pass if the control group's leader changes between them.
 - A migration that enlarges an object while its worker is at the growth limit may fail, and block the object as a defective release does.

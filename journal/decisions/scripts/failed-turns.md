@@ -2,6 +2,8 @@
 
 Version: 0.3.0.
 
+Version 0.5.0 [replaced this rule](first-turn-rule.md).
+
 ## Problem
 
 Version 0.1.0 undid every failed turn, and with it the refund in a `catch`. Version 0.2.0 saved the whole turn once it had
