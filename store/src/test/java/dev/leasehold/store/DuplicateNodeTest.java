@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
@@ -202,18 +203,52 @@ class DuplicateNodeTest {
             Polling.waitUntil(
                 number == 1 ? Duration.ofSeconds(1) : StoreFixture.TIMEOUT,
                 Duration.ofMillis(50),
-                () -> {
-                  CompletableFuture<Message> response = new CompletableFuture<>();
-                  loop.execute(
-                      () -> process.maintainConnections(Map.of("b", cluster.addresses.get("b"))));
-                  process.sendRequest("b", 0, Empty.getDefaultInstance(), response::complete);
-                  return response.join() instanceof BytesValue;
-                });
+                () -> isRecoveryQueryAnswered(cluster, process));
         assertThat(isAnswered)
             .as("a recovery query of incarnation %d", number)
             .isEqualTo(number != 1);
       }
     }
+  }
+
+  /** With five replicas, a leader that the new process cannot reach hears of it only this way. */
+  @Test
+  void nodeNamesALaterProcessAheadOfItsNextResponse() throws Exception {
+    try (StoreFixture cluster = new StoreFixture(directory, 1, "a", "b", "c");
+        NettyEventLoop loop = new NettyEventLoop("processes")) {
+      cluster.startNodes("a", "b", "c");
+      cluster.waitUntilReady();
+      cluster.stopNodes("a", "c");
+      // Node b cannot dial this process, so its periodic statuses do not reach it.
+      FakeProcess witness = new FakeProcess("c", cluster.addresses.get("c"), HIGHEST_NUMBER);
+      PeerTransport witnessTransport = new PeerTransport(loop, cluster.network, witness);
+      awaitRecoveryReport(cluster, witnessTransport);
+      awaitRecoveryReport(
+          cluster,
+          new PeerTransport(
+              loop,
+              cluster.network,
+              new FakeProcess("a", cluster.addresses.get("a"), HIGHEST_NUMBER)));
+
+      awaitRecoveryReport(cluster, witnessTransport);
+      assertThat(witness.statuses().getLast().incarnations())
+          .anyMatch(
+              process -> process.nodeName().equals("a") && process.number() == HIGHEST_NUMBER);
+    }
+  }
+
+  private static void awaitRecoveryReport(StoreFixture cluster, PeerTransport process)
+      throws Exception {
+    cluster.waitUntil(() -> isRecoveryQueryAnswered(cluster, process));
+  }
+
+  private static boolean isRecoveryQueryAnswered(StoreFixture cluster, PeerTransport process) {
+    CompletableFuture<Message> response = new CompletableFuture<>();
+    process
+        .getLoop()
+        .execute(() -> process.maintainConnections(Map.of("b", cluster.addresses.get("b"))));
+    process.sendRequest("b", 0, Empty.getDefaultInstance(), response::complete);
+    return response.join() instanceof BytesValue;
   }
 
   /** Returns the addresses that a worker gets from the first node that it connects to. */
@@ -234,8 +269,12 @@ class DuplicateNodeTest {
   }
 
   /** A process that has taken {@code name} with {@code number}. */
-  private record FakeProcess(String name, String address, long number)
+  private record FakeProcess(String name, String address, long number, List<NodeStatus> statuses)
       implements PeerTransport.Handler {
+
+    FakeProcess(String name, String address, long number) {
+      this(name, address, number, new CopyOnWriteArrayList<>());
+    }
 
     @Override
     public NodeStatus getLocalStatus() {
@@ -261,6 +300,7 @@ class DuplicateNodeTest {
 
     @Override
     public boolean acceptStatus(NodeStatus status) {
+      statuses.add(status);
       return true;
     }
 

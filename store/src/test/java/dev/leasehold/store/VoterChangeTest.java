@@ -1,11 +1,18 @@
 package dev.leasehold.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.alipay.sofa.jraft.NodeManager;
+import com.alipay.sofa.jraft.core.NodeImpl;
 import dev.leasehold.store.peer.ReplicaId;
 import dev.leasehold.store.storage.DurableFiles;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -64,6 +71,50 @@ class VoterChangeTest {
       cluster.stopNodes("c", "d");
       cluster.appendElements(1);
       cluster.waitUntil(() -> List.of("a", "b").contains(cluster.findLeaderName(0).orElse("")));
+    }
+  }
+
+  @Test
+  void leaderConfirmsNoReadWithOnlyTheNewVotersOfAJointConfiguration() throws Exception {
+    try (StoreFixture cluster = new StoreFixture(directory, 1, "a", "b", "c");
+        StoreMaintenance maintenance =
+            new StoreMaintenance(
+                cluster.network,
+                List.copyOf(cluster.addresses.values()),
+                Duration.ofMillis(500),
+                _ -> {})) {
+      cluster.startNodes("a", "b", "c");
+      cluster.appendElements(1);
+      cluster.waitUntilReady();
+      cluster.assignAddress("d");
+      cluster.startNodes("d");
+      cluster.waitUntilReady();
+      String leaderName = cluster.findLeaderName(0).orElseThrow();
+      String[] followerNames =
+          Stream.of("a", "b", "c").filter(name -> !name.equals(leaderName)).toArray(String[]::new);
+      NodeImpl leader =
+          (NodeImpl)
+              NodeManager.getInstance().getAllNodes().stream()
+                  .filter(node -> node.getGroupId().startsWith("g0-") && node.isLeader())
+                  .findFirst()
+                  .orElseThrow();
+      // JRaft writes no joint configuration until the margin is restored.
+      leader.getOptions().setCatchupMargin(Integer.MIN_VALUE);
+      assertThatThrownBy(() -> maintenance.removeNode(followerNames[0]))
+          .isInstanceOf(IOException.class);
+      cluster.waitUntil(
+          () ->
+              cluster.nodes.get("d").listReplicas().stream()
+                  .anyMatch(replica -> replica.groupId() == 0 && replica.isCurrent()));
+      Thread.sleep(500);
+
+      // From the leader's view, the followers may now have elected one of themselves.
+      cluster.stopNodes(followerNames);
+      leader.getOptions().setCatchupMargin(1000);
+      cluster.waitUntil(
+          () -> !leader.isLeader() || leader.getCurrentConf().getLearners().isEmpty());
+      assertThatThrownBy(() -> cluster.readShard(Duration.ofSeconds(1)))
+          .hasCauseInstanceOf(TimeoutException.class);
     }
   }
 

@@ -12,6 +12,8 @@ import java.util.function.Consumer;
 
 /** Sends JRaft's requests for the chunks of a snapshot, one at a time, off the transport's loop. */
 final class SnapshotChunkRequester {
+  private static final long SYNC_INTERVAL_BYTES = 4 << 20;
+
   private final int groupId;
   private final ReplicaContext context;
   private final Path copyDirectory;
@@ -30,7 +32,9 @@ final class SnapshotChunkRequester {
     if (request.getOffset() > 0) {
       try {
         // JRaft syncs a file only at its end, which would hold up the syncs of all logs.
-        DurableFiles.syncPath(copyDirectory.resolve(request.getFilename()));
+        if (request.getOffset() % SYNC_INTERVAL_BYTES < request.getCount()) {
+          DurableFiles.syncPath(copyDirectory.resolve(request.getFilename()));
+        }
       } catch (IOException error) {
         callback.accept(PeerTransport.createError(RaftError.EIO, error.toString()));
         return;
