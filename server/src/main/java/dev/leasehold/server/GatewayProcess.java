@@ -41,6 +41,7 @@ public final class GatewayProcess implements NodeAgent, AutoCloseable {
         new LeaseRenewer(
             node.name,
             NodeRole.GATEWAY,
+            node.zone,
             new ClusterRouter(leaseLoop, stores.leaseNetwork, stores.addresses),
             new ClusterRouter(leaseLoop, stores.dataNetwork, stores.addresses));
     var links = new GatewayLinks(renewer);

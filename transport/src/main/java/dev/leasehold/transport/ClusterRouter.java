@@ -139,12 +139,14 @@ public final class ClusterRouter implements AutoCloseable {
   }
 
   /** Shows each connected store node that this process reaches it. See {@link LinkMessage.Ping}. */
-  public void pingStores(String nodeName, NodeRole role, List<Integer> shardIds) {
+  public void pingStores(
+      String nodeName, NodeRole role, @Nullable String zone, List<Integer> shardIds) {
     Route control = routes[Frame.CONTROL_GROUP_ID];
     var ping =
         new LinkMessage.Ping(
             nodeName,
             role,
+            zone,
             control != null && control.store().unansweredPingCount < MAX_UNANSWERED_PING_COUNT,
             shardIds);
     stores.values().forEach(store -> store.sendPing(ping));

@@ -3,6 +3,7 @@ package dev.leasehold.worker;
 import dev.leasehold.script.ScriptLimits;
 import dev.leasehold.worker.executor.ExecutorLimits;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The settings of a worker process.
@@ -12,6 +13,7 @@ import java.util.List;
  */
 public record WorkerConfig(
     String name,
+    @Nullable String zone,
     List<String> storeAddresses,
     int executorCount,
     ScriptLimits scriptLimits,
@@ -23,7 +25,8 @@ public record WorkerConfig(
     }
   }
 
-  public WorkerConfig(String name, List<String> storeAddresses, int executorCount) {
-    this(name, storeAddresses, executorCount, ScriptLimits.DEFAULT, ExecutorLimits.DEFAULT);
+  public WorkerConfig(
+      String name, @Nullable String zone, List<String> storeAddresses, int executorCount) {
+    this(name, zone, storeAddresses, executorCount, ScriptLimits.DEFAULT, ExecutorLimits.DEFAULT);
   }
 }

@@ -113,6 +113,7 @@ public final class WorkerNode implements AutoCloseable {
         new LeaseRenewer(
             config.name(),
             NodeRole.WORKER,
+            config.zone(),
             leaseRouter,
             new ClusterRouter(leaseLoop, network, config.storeAddresses()));
     gatewayLinks = new GatewayLinks(leaseRenewer);

@@ -29,7 +29,7 @@ class WorkerNodeTest {
   void announcesForcedCollectionToTheLeader() throws Exception {
     try (WorkerNode _ =
         WorkerNode.start(
-            new WorkerConfig("worker-0", List.of("store"), 1),
+            new WorkerConfig("worker-0", null, List.of("store"), 1),
             this::connect,
             this::connect,
             _ -> new CompletableFuture<>(),

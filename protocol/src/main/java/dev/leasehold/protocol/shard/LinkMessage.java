@@ -5,6 +5,7 @@ import dev.leasehold.protocol.codec.Tag;
 import dev.leasehold.protocol.control.NodeRole;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Leader discovery and links. A link is a FIFO stream between one client and one term of a group's
@@ -62,7 +63,12 @@ public sealed interface LinkMessage extends Message {
    * @param shardIds the shards that the sender serves, or that a gateway forwards to
    */
   @Tag(7)
-  record Ping(String nodeName, NodeRole role, boolean reachesControlLeader, List<Integer> shardIds)
+  record Ping(
+      String nodeName,
+      NodeRole role,
+      @Nullable String zone,
+      boolean reachesControlLeader,
+      List<Integer> shardIds)
       implements LinkMessage {
     public static final long MAX_INTERVAL_NANOS = 250_000_000L;
   }

@@ -388,6 +388,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
         servers.stream().flatMap(server -> server.listRecentPings().stream()).toList();
     return Reachability.countPings(
         pings,
+        config.zone(),
         listReplicas().stream().map(ReplicaStatus::groupId).toList(),
         peers.size(),
         (int) leaderCount);

@@ -45,6 +45,9 @@ final class ReplicaReconciler {
   /** The control group moves first, which interrupts no turn and may spare the shards a move. */
   private static final int CONTROL_CONFIRMATION_ROUNDS = 3;
 
+  /** Workers that fail or restart change the zones' shares, when a transfer would hurt most. */
+  private static final int ZONE_CONFIRMATION_ROUNDS = 300;
+
   private final String nodeName;
   private final PeerTransport transport;
   private final NettyEventLoop loop;
@@ -187,10 +190,10 @@ final class ReplicaReconciler {
                     learner ->
                         transport.isReachable(learner.nodeName())
                             && !transport.hasCurrentReplica(learner.nodeName(), groupId));
-    if (transfer == null || (isAddingVoter && transfer.reason() == LeaderPolicy.Reason.BALANCE)) {
+    if (transfer == null || (isAddingVoter && transfer.reason().isOptional())) {
       remainingRounds.remove(groupId);
     } else if (isTransferAllowed(status)) {
-      if (confirmTransfer(groupId)) {
+      if (confirmTransfer(groupId, transfer.reason())) {
         LOGGER.info(
             "Transferring the leadership of group {} to {}, because {}",
             groupId,
@@ -200,7 +203,7 @@ final class ReplicaReconciler {
           leader.declineLeadership();
         }
         startTransfer(leader, status, transfer.successorName());
-        if (transfer.reason() == LeaderPolicy.Reason.BALANCE) {
+        if (transfer.reason().isOptional()) {
           // The other shards' decisions did not count this transfer.
           remainingRounds.clear();
         }
@@ -242,12 +245,16 @@ final class ReplicaReconciler {
   }
 
   /** The random extra rounds keep two leaders from repeatedly moving at the same time. */
-  private boolean confirmTransfer(int groupId) {
+  private boolean confirmTransfer(int groupId, LeaderPolicy.Reason reason) {
     int initialRounds =
         groupId == Frame.CONTROL_GROUP_ID
             ? CONTROL_CONFIRMATION_ROUNDS
             : SHARD_CONFIRMATION_ROUNDS + ThreadLocalRandom.current().nextInt(3);
-    return remainingRounds.merge(groupId, initialRounds, (rounds, _) -> rounds - 1) <= 0;
+    int roundCount =
+        initialRounds + (reason == LeaderPolicy.Reason.ZONE ? ZONE_CONFIRMATION_ROUNDS : 0);
+    return remainingRounds.merge(
+            groupId, roundCount, (rounds, _) -> Math.min(rounds - 1, roundCount))
+        <= 0;
   }
 
   private boolean isTransferAllowed(ReplicaStatus status) {

@@ -80,6 +80,27 @@ class LeaderPolicyTest {
                 : new LeaderPolicy.Transfer(expectedName, LeaderPolicy.Reason.SPEED));
   }
 
+  /** The leader is in zone x, and the peer in zone y. Each letter is a worker's zone. */
+  @ParameterizedTest
+  @CsvSource({"yyx, 0, ZONE", "yyx, 1,", "yx, 0,", "xyz, 0,", "xxy, 0,"})
+  void prefersTheZoneOfMostWorkersIfThatKeepsTheBalance(
+      String workerZones, int peerShardCount, LeaderPolicy.Reason expectedReason) {
+    List<LinkMessage.Ping> pings =
+        workerZones
+            .chars()
+            .mapToObj(
+                zone ->
+                    new LinkMessage.Ping(
+                        "", NodeRole.WORKER, Character.toString(zone), true, List.of(0)))
+            .toList();
+    NodeStatus leader =
+        createNode("a", Reachability.countPings(pings, "x", List.of(0), 2, 4), 1, 0);
+    NodeStatus peer =
+        createNode("b", Reachability.countPings(pings, "y", List.of(0), 2, 4), peerShardCount, 0);
+    assertThat(createPolicy(List.of(leader, peer)).chooseTransfer(leader, List.of(peer)))
+        .isEqualTo(expectedReason == null ? null : new LeaderPolicy.Transfer("b", expectedReason));
+  }
+
   @Test
   void doesNotBalanceTowardSlowNode() {
     List<NodeStatus> nodes =
@@ -152,14 +173,14 @@ class LeaderPolicyTest {
     List<LinkMessage.Ping> pings = new ArrayList<>();
     pings.addAll(
         Collections.nCopies(
-            workerCount, new LinkMessage.Ping("", NodeRole.WORKER, true, List.of(0))));
+            workerCount, new LinkMessage.Ping("", NodeRole.WORKER, null, true, List.of(0))));
     pings.addAll(
         Collections.nCopies(
-            otherWorkerCount, new LinkMessage.Ping("", NodeRole.WORKER, true, List.of(1))));
+            otherWorkerCount, new LinkMessage.Ping("", NodeRole.WORKER, null, true, List.of(1))));
     pings.addAll(
         Collections.nCopies(
-            gatewayCount, new LinkMessage.Ping("", NodeRole.GATEWAY, true, List.of(0, 1))));
-    return Reachability.countPings(pings, List.of(0), 2, 4);
+            gatewayCount, new LinkMessage.Ping("", NodeRole.GATEWAY, null, true, List.of(0, 1))));
+    return Reachability.countPings(pings, null, List.of(0), 2, 4);
   }
 
   @Test

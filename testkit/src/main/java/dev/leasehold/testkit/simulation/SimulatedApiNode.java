@@ -22,7 +22,9 @@ class SimulatedApiNode {
       ClusterRouter leaseRouter,
       Function<EventLoop, ClusterRouter> routerFactory) {
     this.process = process;
-    renewer = new LeaseRenewer(process.name, role, leaseRouter, routerFactory.apply(process));
+    renewer =
+        new LeaseRenewer(
+            process.name, role, /* zone= */ null, leaseRouter, routerFactory.apply(process));
     links = new GatewayLinks(renewer);
     forwarder = new Forwarder(process, links);
     forwarderRouter = routerFactory.apply(process);

@@ -70,6 +70,7 @@ class StorePartitionTest {
     new LeaseRenewer(
             WORKER,
             NodeRole.WORKER,
+            null,
             new ClusterRouter(
                 loop,
                 workerNetwork.selectService(NettyNetwork.LEASE_SERVICE_ID),

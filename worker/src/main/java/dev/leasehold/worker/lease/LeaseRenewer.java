@@ -45,6 +45,7 @@ public final class LeaseRenewer implements AutoCloseable, HeapUsage.PauseListene
 
   private final String nodeName;
   private final NodeRole role;
+  private final @Nullable String zone;
   private final ClusterRouter router;
   private final ClusterRouter fallbackRouter;
   private final EventLoop loop;
@@ -90,10 +91,15 @@ public final class LeaseRenewer implements AutoCloseable, HeapUsage.PauseListene
    * @param fallbackRouter uses the worker's data connections
    */
   public LeaseRenewer(
-      String nodeName, NodeRole role, ClusterRouter router, ClusterRouter fallbackRouter) {
+      String nodeName,
+      NodeRole role,
+      @Nullable String zone,
+      ClusterRouter router,
+      ClusterRouter fallbackRouter) {
     this.fallbackRouter = fallbackRouter;
     this.nodeName = nodeName;
     this.role = role;
+    this.zone = zone;
     this.router = router;
     this.loop = router.getLoop();
     pingNanos = loop.getNanoTime();
@@ -229,7 +235,7 @@ public final class LeaseRenewer implements AutoCloseable, HeapUsage.PauseListene
     // A ping shares the packet of a renewal, and so costs a leader none.
     if (loop.getNanoTime() + intervalNanos - pingNanos > LinkMessage.Ping.MAX_INTERVAL_NANOS) {
       pingNanos = loop.getNanoTime();
-      router.pingStores(nodeName, role, pingedShardIds);
+      router.pingStores(nodeName, role, zone, pingedShardIds);
     }
     loop.schedule(intervalNanos, this::renewLeases);
   }
