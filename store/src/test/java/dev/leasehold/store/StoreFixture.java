@@ -1,5 +1,6 @@
 package dev.leasehold.store;
 
+import dev.leasehold.transport.machine.Ports;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.store.group.StateMachine;
@@ -79,20 +80,8 @@ final class StoreFixture implements AutoCloseable {
     router.start();
   }
 
-  /**
-   * Uses ports below the ephemeral range, which no outbound connection takes while a node is down.
-   */
   void assignAddress(String name) {
-    while (!addresses.containsKey(name)) {
-      int port = ThreadLocalRandom.current().nextInt(12_000, 20_000);
-      try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-        if (!addresses.containsValue("127.0.0.1:" + port)) {
-          addresses.put(name, "127.0.0.1:" + port);
-        }
-      } catch (IOException expected) {
-        // The port is in use; try another.
-      }
-    }
+    addresses.computeIfAbsent(name, _ -> "127.0.0.1:" + Ports.reservePort());
   }
 
   StoreNodeConfig createConfig(String name, String clusterId, boolean bootstrap) {

@@ -1,5 +1,6 @@
 package dev.leasehold.admin.cluster;
 
+import dev.leasehold.transport.machine.Ports;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.admin.PrivateFiles;
 import dev.leasehold.admin.client.AdminClient;

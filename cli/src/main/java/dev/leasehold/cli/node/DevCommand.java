@@ -1,5 +1,6 @@
 package dev.leasehold.cli.node;
 
+import dev.leasehold.transport.machine.Ports;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.admin.client.WorldFiles;
@@ -7,7 +8,6 @@ import dev.leasehold.admin.cluster.ClusterSize;
 import dev.leasehold.admin.cluster.EmbeddedNodesLock;
 import dev.leasehold.admin.cluster.LocalCluster;
 import dev.leasehold.admin.cluster.LocalNode;
-import dev.leasehold.admin.cluster.Ports;
 import dev.leasehold.admin.data.Restorer;
 import dev.leasehold.cli.ClusterOptions;
 import dev.leasehold.cli.Installation;
@@ -116,7 +116,7 @@ public final class DevCommand implements Callable<Integer> {
     if (port < 0 || port > 65_535) {
       throw new IllegalArgumentException("--port (" + port + ") must be between 0 and 65535");
     }
-    int apiPort = port == 0 ? Ports.reserveRange(1) : port;
+    int apiPort = port == 0 ? Ports.reservePort() : port;
     if (!Ports.isFree(apiPort)) {
       throw new IOException("port " + apiPort + " is in use; choose another with --port");
     }

@@ -1,5 +1,6 @@
 package dev.leasehold.store.peer;
 
+import dev.leasehold.transport.machine.Ports;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
@@ -75,10 +76,7 @@ class SupersededPeerTest {
   @Timeout(60)
   void getsNoResponseOnceItsSuccessorHasConnected() throws Exception {
     NettyNetwork network = new NettyNetwork();
-    String address;
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      address = "127.0.0.1:" + socket.getLocalPort();
-    }
+    String address = "127.0.0.1:" + Ports.reservePort();
     try (NettyEventLoop loop = new NettyEventLoop("peers")) {
       FakeProcess receiver = new FakeProcess("b", 1);
       PeerTransport transport = new PeerTransport(loop, network, receiver);

@@ -1,9 +1,9 @@
 package dev.leasehold.system;
 
+import dev.leasehold.transport.machine.Ports;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.leasehold.admin.cluster.Ports;
 import dev.leasehold.cli.Main;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,7 +55,7 @@ class ExampleWorldClusterTest {
   void benchVerifiesMeshThroughTwoGeneratorsAcrossPauseAndMigration() throws Exception {
     String keyOption =
         "--generator-key-file=" + Files.writeString(directory.resolve("generator.key"), "secret");
-    String addressOption = "--generator-address=127.0.0.1:" + Ports.reserveRange(1);
+    String addressOption = "--generator-address=127.0.0.1:" + Ports.reservePort();
     var generators =
         Stream.generate(
                 () ->

@@ -1,10 +1,10 @@
 package dev.leasehold.system;
 
+import dev.leasehold.transport.machine.Ports;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.admin.client.HttpClients;
-import dev.leasehold.admin.cluster.Ports;
 import dev.leasehold.cli.Installation;
 import dev.leasehold.transport.machine.Polling;
 import dev.leasehold.transport.netty.CredentialFiles;
