@@ -1,6 +1,5 @@
 package dev.leasehold.store;
 
-import dev.leasehold.transport.machine.Ports;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.store.group.StateMachine;
@@ -13,14 +12,13 @@ import dev.leasehold.store.storage.DiskSpace;
 import dev.leasehold.store.storage.DurableFiles;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.machine.Polling;
+import dev.leasehold.transport.machine.Ports;
 import dev.leasehold.transport.netty.NettyEventLoop;
 import dev.leasehold.transport.netty.NettyNetwork;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.File;
 import java.io.IOException;
 import java.lang.reflect.Field;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,7 +31,6 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 

@@ -1,12 +1,12 @@
 package dev.leasehold.admin.cluster;
 
-import dev.leasehold.transport.machine.Ports;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.admin.PrivateFiles;
 import dev.leasehold.admin.client.AdminClient;
 import dev.leasehold.admin.client.HttpClients;
 import dev.leasehold.admin.client.WorkerSelector;
 import dev.leasehold.protocol.control.NodeRole;
+import dev.leasehold.transport.machine.Ports;
 import dev.leasehold.transport.netty.CredentialFiles;
 import dev.leasehold.transport.netty.NodeCredentials;
 import dev.leasehold.transport.netty.PortReservation;

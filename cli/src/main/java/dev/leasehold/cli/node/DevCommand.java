@@ -1,6 +1,5 @@
 package dev.leasehold.cli.node;
 
-import dev.leasehold.transport.machine.Ports;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.admin.client.WorldFiles;
@@ -17,6 +16,7 @@ import dev.leasehold.cli.cluster.DirectoryLock;
 import dev.leasehold.protocol.control.ScriptLogEntry;
 import dev.leasehold.server.WorkerProcess;
 import dev.leasehold.transport.machine.Polling;
+import dev.leasehold.transport.machine.Ports;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.channels.FileChannel;

@@ -1,6 +1,5 @@
 package dev.leasehold.store.peer;
 
-import dev.leasehold.transport.machine.Ports;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
@@ -9,10 +8,9 @@ import com.google.protobuf.Message;
 import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.store.peer.PeerMessage.NodeStatus;
 import dev.leasehold.transport.machine.Polling;
+import dev.leasehold.transport.machine.Ports;
 import dev.leasehold.transport.netty.NettyEventLoop;
 import dev.leasehold.transport.netty.NettyNetwork;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,10 +1,10 @@
 package dev.leasehold.system;
 
-import dev.leasehold.transport.machine.Ports;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.cli.Main;
+import dev.leasehold.transport.machine.Ports;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;

@@ -1,12 +1,12 @@
 package dev.leasehold.system;
 
-import dev.leasehold.transport.machine.Ports;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.admin.client.HttpClients;
 import dev.leasehold.cli.Installation;
 import dev.leasehold.transport.machine.Polling;
+import dev.leasehold.transport.machine.Ports;
 import dev.leasehold.transport.netty.CredentialFiles;
 import java.io.IOException;
 import java.net.URI;
