@@ -7,6 +7,7 @@ import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import dev.leasehold.store.peer.ReplicaId;
 import dev.leasehold.store.storage.DurableFiles;
+import dev.leasehold.transport.machine.Polling;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -50,6 +51,13 @@ class VoterChangeTest {
       cluster.appendElements(1);
       cluster.waitUntilReady();
       cluster.stopNodes("a", "b");
+      assertThat(
+              Polling.waitUntil(
+                  Duration.ofSeconds(15),
+                  Duration.ofMillis(100),
+                  () -> !cluster.getConfiguration(0).learners().isEmpty()))
+          .as("a voter was demoted within the time of a restart")
+          .isFalse();
       cluster.waitUntil(() -> cluster.getConfiguration(0).voters().size() == 3);
       assertThat(cluster.getConfiguration(0).learners())
           .map(ReplicaId::nodeName)

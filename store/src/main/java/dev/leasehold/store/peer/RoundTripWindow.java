@@ -12,7 +12,10 @@ final class RoundTripWindow {
 
   private final Queue<Long> sendNanos = new ArrayDeque<>();
   private final long[] sampleNanos = new long[SAMPLE_COUNT];
-  private int nextIndex;
+
+  /** Starts below 0, which skips the samples of a process that has just started. */
+  private int nextIndex = -SAMPLE_COUNT;
+
   private long upperQuartileMicros;
 
   void recordStatus(long nowNanos) {
@@ -21,7 +24,9 @@ final class RoundTripWindow {
 
   void recordAcknowledgement(long nowNanos) {
     Long startNanos = sendNanos.poll();
-    if (startNanos != null) {
+    if (nextIndex < 0) {
+      nextIndex++;
+    } else if (startNanos != null) {
       sampleNanos[nextIndex] = nowNanos - startNanos;
       nextIndex = (nextIndex + 1) % SAMPLE_COUNT;
       long[] sorted = sampleNanos.clone();
