@@ -78,8 +78,8 @@ public final class NodeResources implements AutoCloseable {
         IntStream.range(0, Math.clamp(processorCount / 4, 1, shardCount))
             .mapToObj(index -> new NettyEventLoop("store-channels-" + index, clientErrorHandler))
             .toList();
-    // A thread starts with its first task, and would inherit the priority of a sequencer.
-    channelLoops.forEach(loop -> loop.execute(() -> {}));
+    // Every message to another shard waits for one of these threads, as it does for the sequencer.
+    channelLoops.forEach(loop -> loop.execute(NodeResources::raisePriority));
     blockingExecutor =
         new ThreadPoolExecutor(
             0,

@@ -10,6 +10,7 @@ import dev.leasehold.protocol.auth.Role;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ObjectRequest;
 import dev.leasehold.protocol.shard.GatewayMessage;
+import dev.leasehold.protocol.shard.LinkMessage;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.worker.executor.ExecutorLimits;
@@ -247,6 +248,24 @@ class CellsTest {
           .containsOnly(true);
       cluster.runFor(Duration.ofSeconds(1));
     }
+  }
+
+  @Test
+  void findsReplicasThatNoConnectedStoreNodeHasAnnounced() {
+    for (String name : cluster.storeNames.subList(0, 3)) {
+      cluster
+          .servers
+          .get(name)
+          .setReplicaLocations(new LinkMessage.ReplicaLocations(List.of(0), Map.of()));
+    }
+    cluster.runFor(Duration.ofSeconds(40));
+    SimulatedWorker worker = cluster.workers.get(listCell(0).getFirst());
+    assertThat(listDataPeers(worker.process.name)).hasSize(3);
+
+    worker.links.recordUse();
+    cluster.runFor(Duration.ofSeconds(15));
+    assertThat(worker.forwarder.reachesEveryShard()).isTrue();
+    assertThat(listDataPeers(worker.process.name)).hasSize(9);
   }
 
   @Test

@@ -1,0 +1,35 @@
+package dev.leasehold.transport.clocked;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class FrameClockTest {
+  private static final long MILLISECOND = 1_000_000;
+
+  private long nowNanos = MILLISECOND;
+  private final FrameClock clock = new FrameClock(() -> nowNanos);
+
+  /** Each active connection has a queueing delay of 2 ms, whatever the period. */
+  @ParameterizedTest
+  @CsvSource({"22, 0, 2", "22, 176, 2", "198, 0, 6"})
+  void periodGrowsWithActiveConnectionsOnly(int activeCount, int idleCount, long expectedMillis) {
+    clock.addSequencer(0, Runnable::run, () -> true);
+    List<FrameClock.Client> clients =
+        Stream.generate(() -> clock.new Client()).limit(activeCount + idleCount).toList();
+    clients.forEach(client -> client.countMessage(0));
+    for (int step = 0; step < 5_000; step++) {
+      nowNanos += MILLISECOND;
+      for (FrameClock.Client client : clients.subList(0, activeCount)) {
+        client.countMessage(0);
+        client.countReceivedFrame(3 * MILLISECOND, MILLISECOND);
+        client.countSentFrame(nowNanos);
+      }
+    }
+
+    assertThat(Math.round((double) clock.getPeriodNanos() / MILLISECOND)).isEqualTo(expectedMillis);
+  }
+}
