@@ -41,4 +41,13 @@ Pings now name the sender's shards. Otherwise a replica of the control group, wh
 
 ## Results
 
-RESULTS
+All on one machine that other work kept saturated.
+
+| Check | Result |
+|---|---|
+| 24 workers, 9 store nodes, 3 shards with 3 replicas | Each worker registered with one shard, and had 11 to 13 sockets. The gateway, which uses every shard as each worker did, had 28 |
+| All 8 workers of a shard killed under load, of 12 | Every object answered within 2.3 and 3.2 s, in two runs |
+| `simulate --cells`, 400 seeds | No violation in 399,000 operations and 26,800 faults |
+| `chaos` with 12 workers and 2 gateways: `random`, `partial-partition`, `leader-unreachable`, `full-restart` | Passed, with one seed |
+
+The gain in capacity is not measured. A comparison with 32 workers did not finish its import in 6 minutes, because the machine was overloaded. It needs separate machines.
