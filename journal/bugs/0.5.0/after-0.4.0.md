@@ -449,6 +449,8 @@ For a type that no running release has, every pending timer must name one of its
 
 ## A replaced store machine that booted again split its shards
 
+This is the first fix. [A voter is a data directory](../../decisions/store/voter-identity.md) has the final one.
+
 **Found by** a model checking histories. It replaced a machine as the manual says, let the old one boot again, restarted another node and cut one link.
 Two majorities then acknowledged writes, each with its own process named `store-1`. Three of four runs lost 10 to 24 writes, and 0.3.0 lost 16.
 

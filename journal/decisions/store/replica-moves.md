@@ -59,6 +59,14 @@ because a throttled process measures only while it runs. A mean would react to o
 
 On a machine with a load average above 200, two runs each had one such transfer without a fault, at least one of them during its start. The first 32 samples of a connection are now skipped. A node that hands over for this reason declines the group for 30 s, and twice as long each time. Packet loss was not tried.
 
+## Fault runs
+
+Nine `chaos` runs with new seeds (`random` three times, `store-loss` twice, `store-link-failure`, `double-failure`, `zones` and `rolling-restart`) had no violation. At a load average of 500 on 32 cores,
+the last two failed their condition that no attempt fails: a node took 20 s to start, and a handover 1.2 s. Each seed was run once more, at a load average near 110, and passed.
+
+Nine store nodes in three zones, with nine shards of five replicas, lost a zone, restarted a further node 28 s later, got the zone back and gained a tenth node. All 7,000 calls took effect once, and no call took
+over 4.2 s during the restart. The machine was too busy for the leaderships to even out within that run.
+
 ## Memory
 
 With `-XX:MaxRAM=1024m`, a store node's anonymous memory reached 1,043 to 1,080 MiB under rewrites of 200 KB. With RocksDB's cache at a 16th of the heap and its memtables at an eighth, it reached 785 MiB.
