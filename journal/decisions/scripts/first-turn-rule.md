@@ -59,7 +59,8 @@ finds nothing in the example, the manual, the benchmark's worlds and the indepen
 | Question | Choice | Why |
 |---|---|---|
 | The mark for an intended change | The comment `//! keep-changes` | esbuild drops other comments, and 0.4.0 would refuse a new function or setting |
-| Which failures the counter includes | Those after a write in a turn that began with a result, unless the first refusal preceded every write | Counting all would fail the test of every refund in a `catch` |
+| Which failures the counter includes | Those after a change, except the turn's own rejection passed on, and a refusal that preceded every change. If the handler has a `catch` or `finally` that writes, only errors that cannot have led to it | Counting all would fail the test of every refund in a `catch` |
 | Superseded releases at an upgrade | They stop it too, until `--accept-kept-changes superseded` | Only the shards know which have suspended handlers, and a store node need not host them all |
 
-The counter misses a turn that begins with a rejection, recovers, writes and then fails. It counts a `TypeError` whose turn changed something only in a `finally`.
+The counter first skipped every turn that began with a rejection, and so missed `price = await call().catch(() => null); level++; price.amount`. In a handler whose
+`catch` or `finally` writes, it still misses an unseen refusal in such a turn. It counts a `TypeError` whose turn changed something only in a `finally`.

@@ -86,6 +86,7 @@ final class FlowAnalysis {
   /** Null in code that cannot be reached. */
   @Nullable Flow flow = Flow.START;
 
+  boolean hasCleanupWrite;
   Variables variables;
   List<Value> arguments = List.of();
 
@@ -122,6 +123,7 @@ final class FlowAnalysis {
   }
 
   void recordWrite(Node node) {
+    hasCleanupWrite |= cleanupDepth > 0;
     if (flow != null && flow.hasWaited && flow.write == null && cleanupDepth == 0) {
       flow = new Flow(true, createSite(node));
     }

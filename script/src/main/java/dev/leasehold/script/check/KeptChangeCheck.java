@@ -40,6 +40,14 @@ public final class KeptChangeCheck {
   private static final Value.Properties API =
       new Value.Properties(Map.of("refuse", Known.REFUSE, "defineObject", Known.DEFINE_OBJECT));
 
+  /** How a handler shows that a failure may keep its changes. */
+  public enum Intent {
+    /** It reaches a {@link #MARKER}. */
+    MARKED,
+    /** One of its {@code catch} or {@code finally} blocks or callbacks makes a change. */
+    WRITES_IN_CLEANUP
+  }
+
   private final Map<String, String> texts;
   private final ReleaseSources sources;
   private final Map<String, Source> parsedSources = new HashMap<>();
@@ -47,7 +55,7 @@ public final class KeptChangeCheck {
   private final Map<String, Value> definitionsByPath = new TreeMap<>();
   private final Set<ReleaseError> errors = new LinkedHashSet<>();
   private final Set<String> markedPaths = new HashSet<>();
-  private final Set<String> markedHandlers = new HashSet<>();
+  private final Map<String, Intent> intents = new HashMap<>();
 
   private KeptChangeCheck(Map<String, String> texts) {
     this.texts = texts;
@@ -73,13 +81,9 @@ public final class KeptChangeCheck {
     }
   }
 
-  /**
-   * Lists the handlers that reach a {@link #MARKER}, each as its module's path, ":" and its name.
-   */
-  public static Set<String> listMarkedHandlers(Map<String, String> texts) {
-    return texts.values().stream().anyMatch(text -> text.contains(MARKER))
-        ? new KeptChangeCheck(texts).markedHandlers
-        : Set.of();
+  /** Returns each handler that has an {@link Intent}, by its module's path, ":" and its name. */
+  public static Map<String, Intent> findIntents(Map<String, String> texts) {
+    return new KeptChangeCheck(texts).intents;
   }
 
   private Value.Properties loadModule(String path) {
@@ -180,11 +184,14 @@ public final class KeptChangeCheck {
             closure.outer(),
             site -> {
               if (hasMarker(site)) {
-                markedHandlers.add(path + ":" + name);
+                intents.put(path + ":" + name, Intent.MARKED);
               }
             },
             _ -> {});
     analysis.callFunction(closure, List.of(Known.CONTEXT), closure.function());
+    if (analysis.hasCleanupWrite) {
+      intents.putIfAbsent(path + ":" + name, Intent.WRITES_IN_CLEANUP);
+    }
     for (Finding finding : analysis.listFindings()) {
       List<Site> writeStack = listCallers(finding.write());
       List<Site> failureStack = listCallers(finding.failure());

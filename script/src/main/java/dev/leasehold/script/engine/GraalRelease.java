@@ -70,8 +70,8 @@ final class GraalRelease implements LoadedRelease {
   private final Consumer<GraalRelease> onClose;
   private final Map<String, ObjectType> types = new LinkedHashMap<>();
 
-  /** See {@link KeptChangeCheck#listMarkedHandlers}; null until it is needed. */
-  private @Nullable Set<String> markedHandlers;
+  /** Null until a failure has kept a change. */
+  private @Nullable Map<String, KeptChangeCheck.Intent> intents;
 
   private @Nullable Step currentStep;
   private DeltaBuffer deltaBuffer = new DeltaBuffer();
@@ -308,14 +308,12 @@ final class GraalRelease implements LoadedRelease {
         getChecksumLayout(), localsChecksum.computeChecksum(continuation.listRoots()));
   }
 
-  /**
-   * Returns whether the script marks the changes that a failure of this handler keeps as intended.
-   */
-  boolean isMarked(ObjectType type, String handlerName) {
-    if (markedHandlers == null) {
-      markedHandlers = KeptChangeCheck.listMarkedHandlers(release.sources());
+  /** See {@link KeptChangeCheck#findIntents}. */
+  KeptChangeCheck.@Nullable Intent findIntent(ObjectType type, String handlerName) {
+    if (intents == null) {
+      intents = KeptChangeCheck.findIntents(release.sources());
     }
-    return markedHandlers.contains(type.path + ":" + handlerName);
+    return intents.get(type.path + ":" + handlerName);
   }
 
   boolean isDeterministic() {

@@ -41,11 +41,11 @@ final class InputDispatcher {
       }
       case StepInput.Reject(int index, Failure cause) -> {
         Continuation.Operation operation = continuation.completeOperation(index);
-        release.promises.reject(
-            operation.promise,
+        step.rejection =
             operation.thrownValue != null
                 ? operation.thrownValue
-                : release.failures.toScriptValue(cause));
+                : release.failures.toScriptValue(cause);
+        release.promises.reject(operation.promise, step.rejection);
       }
       case StepInput.Plan _ -> runPlan(step, step.getExchange());
       case StepInput.Commit _ -> runCommit(step, step.getExchange());

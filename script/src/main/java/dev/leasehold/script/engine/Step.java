@@ -10,6 +10,7 @@ import dev.leasehold.script.HandlerKind;
 import dev.leasehold.script.Invocation;
 import dev.leasehold.script.ScriptHost;
 import dev.leasehold.script.StepResult;
+import dev.leasehold.script.check.KeptChangeCheck;
 import dev.leasehold.script.graal.Execution;
 import dev.leasehold.script.graal.Promises;
 import dev.leasehold.script.graal.ScriptErrors;
@@ -24,6 +25,7 @@ import dev.leasehold.script.state.Transaction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +40,7 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("ReferenceEquality") // Nodes and script values have identity.
 sealed class Step permits RerunStep {
   private static final Logger LOGGER = LoggerFactory.getLogger(Step.class);
+  private static final Pattern ENGINE_ERROR = Pattern.compile("(Type|Range|Reference|Syntax)Error");
   private static final int MAX_RESULT_BYTES = 16 << 20;
 
   /** The bit of {@link #getFingerprint} that says whether the step was undone. */
@@ -76,8 +79,19 @@ sealed class Step permits RerunStep {
   /** Whether the handler must end although it has outstanding operations. */
   boolean aborted;
 
-  /** Whether the failure followed a change of this step, which no {@code catch} has made. */
-  private boolean hasFailedAfterChange;
+  /** Null unless the script has failed in a way that its changes may not be meant for. */
+  private @Nullable FailureOrigin failureOrigin;
+
+  /** Whether the changes before a failure can be those of a {@code catch} or {@code finally}. */
+  private enum FailureOrigin {
+    /** The step began with a result, or the engine has raised the error. */
+    NEW_ERROR,
+    /** The step began with another rejection, or passes an earlier one on. */
+    POSSIBLE_CLEANUP
+  }
+
+  /** What the step's input has rejected a promise with, or null. */
+  @Nullable Object rejection;
 
   /** Whether the step had made a change at its first refusal; null if it has none. */
   private @Nullable Boolean hadChangeAtRefusal;
@@ -467,25 +481,41 @@ sealed class Step permits RerunStep {
     if (isExchangeCallback()) {
       getExchange().thrownValue = thrown;
     }
-    // A step that begins with a rejection, or passes an earlier one on, runs a catch or finally.
-    hasFailedAfterChange =
-        input instanceof StepInput.Resolve
-            && (!release.failures.isCallError(thrown) || Boolean.TRUE.equals(hadChangeAtRefusal));
+    failureOrigin = thrown == rejection ? null : findFailureOrigin(thrown, failure);
+  }
+
+  private @Nullable FailureOrigin findFailureOrigin(Object thrown, Failure cause) {
+    if (release.failures.isCallError(thrown)) {
+      if (Boolean.FALSE.equals(hadChangeAtRefusal)) {
+        return null;
+      }
+      return hadChangeAtRefusal != null && rejection == null
+          ? FailureOrigin.NEW_ERROR
+          : FailureOrigin.POSSIBLE_CLEANUP;
+    }
+    return rejection == null || ENGINE_ERROR.matcher(cause.message()).lookingAt()
+        ? FailureOrigin.NEW_ERROR
+        : FailureOrigin.POSSIBLE_CLEANUP;
   }
 
   /** Called by {@code refuse}, and for the runtime's synchronous refusals. */
   void recordRefusal() {
-    if (hadChangeAtRefusal == null && input instanceof StepInput.Resolve) {
+    if (hadChangeAtRefusal == null && !isFirstStep()) {
       hadChangeAtRefusal = hostAccess.getEffectCount() > 0 || continuation.views.hasWrites();
     }
   }
 
   /** See {@link StepResult#hasKeptChanges}. */
   boolean hasKeptChanges() {
-    return hasFailedAfterChange
-        && !undone
-        && (changes.length > 0 || hostAccess.getEffectCount() > 0)
-        && !release.isMarked(getType(), handler.invocation.name());
+    if (failureOrigin == null
+        || undone
+        || (changes.length == 0 && hostAccess.getEffectCount() == 0)) {
+      return false;
+    }
+    KeptChangeCheck.Intent intent = release.findIntent(getType(), handler.invocation.name());
+    return intent == null
+        || (intent == KeptChangeCheck.Intent.WRITES_IN_CLEANUP
+            && failureOrigin == FailureOrigin.NEW_ERROR);
   }
 
   /** Undoes the step for a reason that the script cannot catch. */

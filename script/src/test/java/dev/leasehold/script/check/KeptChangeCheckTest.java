@@ -144,7 +144,7 @@ class KeptChangeCheckTest {
   @Test
   void listsOnlyHandlersThatReachMarker() {
     String definition = "methods: { first() {\n//! keep-changes\nrefuse('no'); },\nsecond() {} }";
-    assertThat(KeptChangeCheck.listMarkedHandlers(createSources(definition)))
+    assertThat(KeptChangeCheck.findIntents(createSources(definition)).keySet())
         .containsExactly("scripts/player.js:first");
   }
 

@@ -76,7 +76,7 @@ class HandlerSnapshotTest {
   }
 
   @Test
-  void cancelsOnlyTheHandlerWhoseReadsExceedTheLimit() {
+  void terminatesOnlyTheHandlerWhoseReadsExceedTheLimit() {
     TestObject object = new TestObject(RELEASE, ReloadMode.NEVER);
     readEntries(object, 1);
     readEntries(object, 100);
@@ -91,7 +91,8 @@ class HandlerSnapshotTest {
     assertThat(
             object.finishStep(object.instance.runDeferredStep(2, object.host)).failure().message())
         .contains("have read more than");
-    assertThat(object.getState()).contains("'isCleanedUp':true");
+    assertThat(object.getState()).doesNotContain("isCleanedUp");
+    assertThat(object.terminationReports).hasSize(1);
     writeHandlerSnapshot(object);
     assertThat(object.completeOperation(0).failure()).isNull();
   }

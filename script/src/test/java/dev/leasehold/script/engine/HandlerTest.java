@@ -159,15 +159,15 @@ class HandlerTest {
   }
 
   @Test
-  void undoesOnlyTurnThatThrows() {
+  void keepsChangesAndCallsOfLaterTurnThatThrows() {
     object.start("throwLater");
     StepResult result = object.completeOperation(0);
 
     assertThat(result.failure().reason()).isEqualTo("no");
     assertThat(new String(result.failure().details(), UTF_8)).startsWith("{\"count\":2");
-    assertThat(result.finished()).isTrue();
-    assertThat(object.getState()).startsWith("{'count':1");
-    assertThat(object.host.operations).isEmpty();
+    assertThat(result.hasKeptChanges()).isTrue();
+    assertThat(object.getState()).startsWith("{'count':2");
+    assertThat(object.completeOperation(0).finished()).isTrue();
   }
 
   @Test
@@ -195,7 +195,7 @@ class HandlerTest {
     assertThat(first.finished()).isFalse();
     assertThat(object.completeOperation(0).hasReply()).isFalse();
     assertThat(object.completeOperation(0).finished()).isTrue();
-    assertThat(object.getState()).startsWith("{'count':1,");
+    assertThat(object.getState()).startsWith("{'count':101,");
     assertThat(object.host.logLines).singleElement().asString().contains("script_error", "late");
   }
 

@@ -25,17 +25,24 @@ class SemanticsTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"catchBlock", "finallyBlock", "invalidResult", "catchCallback", "finallyCallback"})
-  void savesFailedTurnThatCleansUpAfterEarlierTurn(String method) {
+      strings = {
+        "catchBlock",
+        "finallyBlock",
+        "invalidResult",
+        "catchCallback",
+        "finallyCallback",
+        "catchOfSameTurn",
+        "loopAndCombinator"
+      })
+  void keepsChangesOfLaterTurnThatFails(String method) {
     object.callExpectingFailure(method);
     assertThat(object.getState()).isEqualTo("{'gold':1}");
     assertThat(object.host.effects).containsExactly("emit refunded null");
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"catchOfSameTurn", "loopAndCombinator", "invalidState"})
-  void undoesAnyOtherFailedTurn(String method) {
-    object.callExpectingFailure(method);
+  @Test
+  void undoesLaterTurnThatLeavesInvalidState() {
+    object.callExpectingFailure("invalidState");
     assertThat(object.getState()).isEqualTo("{'gold':0}");
     assertThat(object.host.effects).isEmpty();
   }

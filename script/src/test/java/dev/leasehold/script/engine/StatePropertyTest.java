@@ -67,7 +67,9 @@ class StatePropertyTest {
         if (expected.failure() != null) {
           failureCount++;
           assertThat(expected.failure().message()).as(description).doesNotContain("Internal error");
-          assertThat(live.getState()).as(description).isEqualTo(stateBefore);
+          if (expected.attachment() == null || expected.termination() != null) {
+            assertThat(live.getState()).as(description).isEqualTo(stateBefore);
+          }
         }
         snapshotCount += reloaded.continueSnapshot(1 + random.nextInt(200)) ? 1 : 0;
         if (random.nextInt(15) == 0) {
