@@ -33,7 +33,19 @@ class DiskFaultTest {
     cluster.startNodes("a", "b", "c");
     cluster.appendElements(1);
     cluster.waitUntilReady();
-    cluster.waitUntil(() -> getShardStatus("a").isLeader());
+    cluster.waitUntil(this::tryMakeALeader);
+  }
+
+  /** A stall of the machine can cause an election. Node a is the first choice in the next one. */
+  private boolean tryMakeALeader() throws Exception {
+    String leaderName = cluster.findLeaderName(0).orElse(null);
+    if (leaderName != null && !leaderName.equals("a")) {
+      cluster.stopNodes(leaderName);
+      cluster.appendElements(1);
+      cluster.startNodes(leaderName);
+      cluster.waitUntilReady();
+    }
+    return "a".equals(leaderName);
   }
 
   @AfterEach
