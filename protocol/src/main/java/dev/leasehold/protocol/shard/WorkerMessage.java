@@ -27,8 +27,8 @@ public sealed interface WorkerMessage extends Message {
    */
   long LINK_LEASE_ID = 0;
 
-  /** Both sides give up a copy that is not prepared within this time. */
-  long PREPARATION_TIMEOUT_NANOS = 20_000_000_000L;
+  /** Both sides give up an unprepared copy after this time, so that a drain ends within 20 s. */
+  long PREPARATION_TIMEOUT_NANOS = 10_000_000_000L;
 
   /**
    * How long a prepared copy waits for its grant. It outlasts the time from a suspicion to the
