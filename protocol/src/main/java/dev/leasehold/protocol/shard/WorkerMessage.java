@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public sealed interface WorkerMessage extends Message {
   /** A lease is shorter only if no quorum has confirmed its leader recently. */
-  long MIN_LEASE_NANOS = 400_000_000L;
+  long MIN_LEASE_NANOS = 250_000_000L;
 
   int RENEWALS_PER_LEASE = 4;
 

@@ -60,12 +60,12 @@ class FailoverTest {
 
     long startMicros = cluster.getTimeMicros();
     cluster.killNode(VICTIM);
-    cluster.runFor(Duration.ofMillis(280));
+    cluster.runFor(Duration.ofMillis(170));
     assertThat(listObjects(VICTIM)).isEqualTo(objectIds);
     long sentBytes = cluster.network.getSentBytes();
 
     assertThat(incrementAll(objectIds)).containsOnly("1");
-    assertThat(cluster.getTimeMicros() - startMicros).isLessThan(450_000);
+    assertThat(cluster.getTimeMicros() - startMicros).isLessThan(300_000);
     assertThat(cluster.network.getSentBytes() - sentBytes).isLessThan(500L * objectIds.size());
   }
 
