@@ -100,7 +100,24 @@ class EarlyDeliveryTest {
     shard.addCommitDelay(60 * Scheduler.MILLISECOND);
     // Keeps entries uncommitted at all times.
     startChain("send", createLongRoute(900));
-    assertThat(measureChainMicros()).as("duration of 9 turns").isLessThan(75_000);
+    cluster.runFor(Duration.ofMillis(100));
+    // The chains begin at each phase of a commit.
+    List<CompletableFuture<Long>> durationsMicros = new ArrayList<>();
+    for (int count = 0; count < 6; count++) {
+      long startMicros = cluster.getTimeMicros();
+      durationsMicros.add(
+          startChain("call", createLongRoute(5))
+              .thenApply(
+                  reply -> {
+                    assertThat(reply).isInstanceOf(ObjectReply.Success.class);
+                    return cluster.getTimeMicros() - startMicros;
+                  }));
+      cluster.runFor(Duration.ofMillis(10));
+    }
+
+    for (CompletableFuture<Long> duration : durationsMicros) {
+      assertThat(cluster.waitFor(duration)).as("duration of 9 turns").isLessThan(75_000);
+    }
   }
 
   @Test
