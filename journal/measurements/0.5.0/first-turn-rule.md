@@ -33,4 +33,12 @@ what the worker does, such as rejecting a failed handler's exchanges, is left to
 | `orc.tick` with `room.step` | 2,355 | 1,603 | -32% |
 | `auction.list` and `buyOut` | 2,034 | 1,801 | -11% |
 
-At a load average of 130, thread CPU per step of the mix was 4.2, 4.6 and 4.1 µs on 0.4.0, and 3.7, 6.5 and 4.7 µs now. That noise hides any gain.
+Thread CPU per step of the mix, in µs. The ranges overlap in every series, so **no CPU gain is established**; that needs an idle machine.
+
+| Heap, seconds argument | Load average | 0.4.0 | Now |
+|---|---|---|---|
+| First series | 130 | 4.2, 4.6, 4.1 | 3.7, 6.5, 4.7 |
+| `-Xmx3g`, 1.5 | 7 to 33 | 5.1, 4.3, 4.2, 4.1, 4.1 | 4.9, 6.7, 4.5, 4.5, 6.4 |
+| Fixed at 3 GB, pre-touched, huge pages, 3 | 9 to 75 | 2.6, 2.8, 3.4, 4.6, 5.1 | 2.1, 2.9, 3.0, 3.0, 3.0 |
+
+The new code was slower in four pairs of five in the second series, and faster in four of five in the third. Both allocated 28% less.
