@@ -162,7 +162,8 @@ public final class FrameClock {
     /** {@code minRoundTripNanos} is the least round trip of the connection. */
     void countReceivedFrame(long roundTripNanos, long minRoundTripNanos) {
       receivedCount.increment();
-      recordDuration(roundTrips, roundTripNanos);
+      // The worker's clock measures a part of it, so a short one can be negative.
+      recordDuration(roundTrips, Math.max(0, roundTripNanos));
       long shards = getUsedShards();
       do {
         getFirstPace(shards).countRoundTrip(roundTripNanos - minRoundTripNanos);
