@@ -5,6 +5,7 @@ import static dev.leasehold.testkit.chaos.ScenarioRun.require;
 import com.fasterxml.jackson.databind.node.NullNode;
 import dev.leasehold.admin.cluster.LocalNode;
 import dev.leasehold.admin.concurrent.TaskGroup;
+import dev.leasehold.protocol.shard.WorkerMessage;
 import dev.leasehold.testkit.chaos.ScenarioRun.Ownership;
 import dev.leasehold.testkit.history.Call;
 import dev.leasehold.testkit.history.EffectLog;
@@ -19,9 +20,7 @@ final class WorkerScenarios {
   /**
    * Half the shortest lease. A failover cannot be faster, since a lease is renewed every quarter.
    */
-  private static final long MIN_PURCHASE_INTERRUPTION_MILLIS = 200;
-
-  private static final long MIN_CHAIN_INTERRUPTION_MILLIS = 500;
+  private static final long MIN_FAILOVER_MILLIS = WorkerMessage.MIN_LEASE_NANOS / 2 / 1_000_000;
 
   private WorkerScenarios() {}
 
@@ -109,14 +108,7 @@ final class WorkerScenarios {
     run.killNode(target.worker());
     long killMillis = System.currentTimeMillis();
     run.writeAllCounters();
-    requireInterruptedHandlers(
-        run,
-        run.finishAndCheck(),
-        target,
-        "chain",
-        "/exit0",
-        killMillis,
-        MIN_CHAIN_INTERRUPTION_MILLIS);
+    requireInterruptedHandlers(run, run.finishAndCheck(), target, "chain", "/exit0", killMillis);
   }
 
   static void killAuctionWorker(ScenarioRun run) throws Exception {
@@ -147,8 +139,7 @@ final class WorkerScenarios {
     load.waitForSuccesses(run.fullSize ? 10_000 : 100);
     History history = run.finishAndCheck();
     requireHigherEpochs(history, target);
-    requireInterruptedHandlers(
-        run, history, target, "purchase", "/end", killMillis, MIN_PURCHASE_INTERRUPTION_MILLIS);
+    requireInterruptedHandlers(run, history, target, "purchase", "/end", killMillis);
   }
 
   /**
@@ -202,8 +193,7 @@ final class WorkerScenarios {
       Ownership target,
       String method,
       String endSuffix,
-      long killMillis,
-      long minInterruptionMillis) {
+      long killMillis) {
     int handlerCount = 0;
     for (Call call : history.getCalls()) {
       Operation operation = call.operation();
@@ -214,14 +204,12 @@ final class WorkerScenarios {
           && first != null
           && last != null
           && first.timeMillis() < killMillis
-          && last.timeMillis() > killMillis + minInterruptionMillis
-          // Only a new owner can have written such an entry.
+          && last.timeMillis() > killMillis
           && target.epochs().keySet().stream()
-              .flatMap(object -> history.getLog(object).getEntries().stream())
               .anyMatch(
-                  entry ->
-                      entry.timeMillis() > killMillis
-                          && entry.getRootToken().equals(operation.token()))) {
+                  object ->
+                      continuesAfterFailover(
+                          history.getLog(object), first, operation.token(), killMillis))) {
         handlerCount++;
       }
     }
@@ -229,5 +217,26 @@ final class WorkerScenarios {
     run.printLine(
         "%d %s handlers were suspended across the kill and finished"
             .formatted(handlerCount, method));
+  }
+
+  /**
+   * Returns whether the handler that began with {@code first} had to wait for the failover of the
+   * object of {@code log}, and then ran on it. That object ran nothing for {@link
+   * #MIN_FAILOVER_MILLIS} across the kill, and the handler had begun that long before it resumed.
+   */
+  private static boolean continuesAfterFailover(
+      EffectLog log, EffectLog.Entry first, String rootToken, long killMillis) {
+    long lastActivityMillis = first.timeMillis();
+    long resumptionMillis = Long.MAX_VALUE;
+    boolean hasContinued = false;
+    for (EffectLog.Entry entry : log.getEntries()) {
+      if (entry.timeMillis() <= killMillis) {
+        lastActivityMillis = Math.max(lastActivityMillis, entry.timeMillis());
+      } else {
+        resumptionMillis = Math.min(resumptionMillis, entry.timeMillis());
+        hasContinued |= entry.getRootToken().equals(rootToken);
+      }
+    }
+    return hasContinued && resumptionMillis - lastActivityMillis >= MIN_FAILOVER_MILLIS;
   }
 }
