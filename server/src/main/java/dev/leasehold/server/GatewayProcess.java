@@ -70,6 +70,12 @@ public final class GatewayProcess implements NodeAgent, AutoCloseable {
   }
 
   @Override
+  public void onNameLost(String message) {
+    LOGGER.error("Draining until this gateway is restarted: {}", message);
+    isDraining = true;
+  }
+
+  @Override
   public NodeInfo getInfo() {
     return api.info;
   }
