@@ -336,7 +336,7 @@ function* compareRetries(record, retries) {
   }
 }
 
-/** Export and import keep objects, call IDs, destroyed IDs, dead letters and event numbers. @type {Check} */
+/** Export and import keep objects, call IDs, destroyed IDs and dead letters, and reuse no event number. @type {Check} */
 function* checkImport(record, { ledgers, objects, deadLetters }) {
   const { snapshot, retries, destroyedCalls, events } = record.imported;
   const getContent = (/** @type {any} */ object) =>
@@ -349,8 +349,14 @@ function* checkImport(record, { ledgers, objects, deadLetters }) {
   yield* compareValues("dead letters", snapshot.deadLetters, deadLetters);
   yield* compareRetries(record, retries);
   for (const { url, code } of destroyedCalls) yield* compareValues(url, code, "not_found");
-  const id = ledgers[LEDGERS[0]].entries.length + 1;
-  yield* compareValues("events after the import", events, [{ id, name: "appended", data: { token: IMPORT_TOKEN } }]);
+  // The exported world may have run on, so the import skips numbers. It keeps the count, and adds whole milliseconds.
+  const exportedCount = ledgers[LEDGERS[0]].entries.length;
+  const skippedCount = Math.max(1e15, Math.floor(((events[0]?.id ?? 0) - exportedCount) / 1000) * 1000);
+  const to = skippedCount + exportedCount;
+  yield* compareValues("events after the import", events, [
+    { id: to, name: "gap", data: { from: exportedCount + 1, to } },
+    { id: to + 1, name: "appended", data: { token: IMPORT_TOKEN } },
+  ]);
 }
 
 /** The other checks accept an empty record, so this one requires enough of each kind of evidence. @type {Check} */

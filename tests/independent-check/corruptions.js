@@ -112,6 +112,7 @@ export const CORRUPTIONS = [
   ["import", "a revived object", ({ imported }) => (imported.destroyedCalls[0].code = "ok")],
   ["import", "a lost dead letter", ({ imported }) => imported.snapshot.deadLetters.pop()],
   ["import", "event numbers that started again", ({ imported }) => (imported.events = [])],
+  ["import", "skipped event numbers without a gap", ({ imported }) => imported.events.shift()],
   [
     "coverage",
     "a run without trades",
