@@ -224,6 +224,13 @@ class TimeShareTest extends ScriptedClusterTestBase {
   }
 
   @Test
+  void eightfoldOverloadByChainsOfAnotherExecutorFailsNoOtherMethod() {
+    assertThat(runRemoteChains(Duration.ofMillis(5), 3_000))
+        .map(this::awaitOutcome)
+        .containsOnly("null");
+  }
+
+  @Test
   @ExpectedToFail(value = "journal/bugs/0.4.0/execution.md", withExceptions = AssertionError.class)
   void tenfoldOverloadByChainsOfAnotherExecutorFailsNoOtherMethod() {
     assertThat(runRemoteChains(Duration.ofMillis(4), 3_000))

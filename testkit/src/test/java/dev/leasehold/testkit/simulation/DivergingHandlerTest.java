@@ -1,0 +1,55 @@
+package dev.leasehold.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Handlers that cannot be replayed, because they have stored the data of a mutable module. */
+class DivergingHandlerTest extends ScriptedClusterTestBase {
+  private static final int OBJECT_COUNT = 200;
+
+  DivergingHandlerTest() {
+    super(
+        Map.of(
+            "leasehold.json",
+            "{\"mutableModules\": [\"scripts/lib/counter.js\"]}",
+            "scripts/lib/counter.js",
+            "let count = 0; export const takeNumber = () => ++count;",
+            "scripts/box.js",
+            """
+            import { defineObject } from "leasehold";
+            import { takeNumber } from "./lib/counter.js";
+            export default defineObject({
+              init: () => ({}),
+              methods: { async run(ctx) { ctx.state.number = takeNumber(); await ctx.sleep(8000); } },
+            });
+            """));
+  }
+
+  @Test
+  void finishOnTheirFirstOwner() {
+    assertHandlersFinish(() -> {});
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Rebalancing moves an object although the replay of its prepared copy has diverged",
+      withExceptions = AssertionError.class)
+  void finishWhenAWorkerIsAdded() {
+    assertHandlersFinish(() -> cluster.startNode("worker-1"));
+  }
+
+  private void assertHandlersFinish(Runnable actionDuringSleep) {
+    var replies =
+        IntStream.range(0, OBJECT_COUNT)
+            .mapToObj(index -> submitCall("box/" + index, "run", "{}"))
+            .toList();
+    cluster.runFor(Duration.ofSeconds(1));
+    actionDuringSleep.run();
+    assertThat(replies).map(this::awaitOutcome).containsOnly("null");
+  }
+}
