@@ -52,7 +52,7 @@ Not run: the other 28 reproductions, `chaos`, power loss, TLS, and anything at t
 | Finding | State |
 |---|---|
 | A handler that had handled a rejection, changed its state and then hit a `TypeError` kept the change without a warning: 5 of the 30 forms. 0.4.0 undid it | Fixed in 3b5d95c0; 15 forms are now refused and 15 reported |
-| Adding a worker terminated 200 of 400 handlers that depend on a mutable module, against none on 0.4.0. Such handlers break a documented rule, but failed only in a failover or drain | Open: `DivergingHandlerTest`. The destination knows of the divergence before the move, and could decline it |
+| Adding a worker terminated 200 of 400 handlers that depend on a mutable module, against none on 0.4.0. Such handlers break a documented rule, but failed only in a failover or drain | Fixed after this check: the destination declines a move that nobody requested if its replay has diverged. `DivergingHandlerTest` |
 | The earlier of two gateways with one name stopped its heartbeats silently, and stayed ready | Fixed |
 | While a group has a learner, its limit for one turn is lower: 23.5 instead of 27.8 MB with five replicas and heaps of 384 MiB | Open, and read to be as in 0.4.0. storage.md states only the higher limit |
 

@@ -104,5 +104,5 @@ From `-Xlog:deoptimization=debug` at scale 0.4. Their gains were not measured se
 - The followers' reads from RocksDB were the largest single use of CPU in one profile, about twice the decoding.
 - Commands that stall end 0.3 s or more after the last write. The p99 of unaffected commands was 290 to 840 ms.
 - Not built: a planner, standbys, and failing over objects that call each other together.
-- Rebalancing now reaches handlers whose replay diverges, as with state in `mutableModules`, and so ends them without any fault. The copy
-  sees the divergence, and could decline a move that is not required.
+- A copy whose replay diverges, as with state in `mutableModules`, declines its move. At first it did not, and adding a worker ended 200 of 400 such
+  handlers. A divergence in the tail that follows the preparation still ends the handler, and a declined object can be chosen again.

@@ -151,6 +151,9 @@ public interface ScriptInstance {
    */
   boolean hasHandlerSnapshot();
 
+  /** Returns whether a suspended handler can take no further step, as after a diverged replay. */
+  boolean hasStoppedHandler();
+
   /** Returns whether a handler remains whose reads took a recording replay over its limit. */
   boolean hasExcessReaders();
 

@@ -141,7 +141,7 @@ final class HandlerReplay {
         .atError()
         .addKeyValue("object", instance.objectId)
         .addKeyValue("method", handler.invocation.name())
-        .log("Replay of a suspended handler diverged; the handler will fail");
+        .log("Replay of a suspended handler diverged; it cannot continue on this executor");
     handler.stop(
         Failure.createScriptError(
             "The handler did not repeat its saved steps when it was replayed"

@@ -801,6 +801,11 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
   }
 
   @Override
+  public boolean hasStoppedHandler() {
+    return listAllHandlers().stream().anyMatch(handler -> handler.findStopReason() != null);
+  }
+
+  @Override
   public byte @Nullable [] getAttachment(long handlerId) {
     Handler handler = findAnyHandler(handlerId);
     return handler == null ? null : handler.attachment;

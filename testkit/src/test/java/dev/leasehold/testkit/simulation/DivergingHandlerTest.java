@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Handlers that cannot be replayed, because they have stored the data of a mutable module. */
 class DivergingHandlerTest extends ScriptedClusterTestBase {
@@ -36,9 +35,6 @@ class DivergingHandlerTest extends ScriptedClusterTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Rebalancing moves an object although the replay of its prepared copy has diverged",
-      withExceptions = AssertionError.class)
   void finishWhenAWorkerIsAdded() {
     assertHandlersFinish(() -> cluster.startNode("worker-1"));
   }

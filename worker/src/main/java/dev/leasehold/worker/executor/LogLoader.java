@@ -455,6 +455,12 @@ final class LogLoader implements LogFetcher.Receiver {
       } else if (progress == CopyPreparer.Progress.FAILED) {
         declineLoad(load);
         return;
+      } else if (progress == CopyPreparer.Progress.FINISHED
+          && load.purpose == Purpose.MOVE
+          && log.getScript().hasStoppedHandler()) {
+        // The owner can still finish a handler whose replay has diverged.
+        declineLoad(load);
+        return;
       }
     }
     continueLoad(load);
