@@ -58,7 +58,13 @@ class VoterChangeTest {
                   () -> !cluster.getConfiguration(0).learners().isEmpty()))
           .as("a voter was demoted within the time of a restart")
           .isFalse();
-      cluster.waitUntil(() -> cluster.getConfiguration(0).voters().size() == 3);
+      assertThat(
+              Polling.waitUntil(
+                  Duration.ofSeconds(15),
+                  Duration.ofMillis(20),
+                  () -> cluster.getConfiguration(0).voters().size() == 3))
+          .as("both voters were demoted within 30 s")
+          .isTrue();
       assertThat(cluster.getConfiguration(0).learners())
           .map(ReplicaId::nodeName)
           .containsExactlyInAnyOrder("a", "b");
