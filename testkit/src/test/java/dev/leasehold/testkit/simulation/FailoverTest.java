@@ -102,6 +102,24 @@ class FailoverTest {
   }
 
   @Test
+  void exportsTheStepsOfALeadersFailover() {
+    createObjects(40, 10);
+    double signalSeconds = cluster.getProcess(findLeaderName()).getTimeMillis() / 1e3;
+
+    cluster.killNode(findLeaderName());
+    cluster.runFor(Duration.ofSeconds(5));
+
+    MeterRegistry meters = cluster.getProcess(findLeaderName()).meters;
+    assertThat(Stream.of("elected", "inputs_queued", "executor_reattached"))
+        .map(
+            step ->
+                meters.get("leasehold.failover.step.seconds").tags("step", step, "edge", "last"))
+        .map(search -> search.gauge().value() - signalSeconds)
+        .isSorted()
+        .allMatch(seconds -> seconds >= 0 && seconds < 5);
+  }
+
+  @Test
   void followersSendTheLogs() {
     createObjects(400, 5_000);
     List<String> objectIds = listObjects(VICTIM);
