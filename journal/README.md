@@ -20,5 +20,5 @@ Read these first:
 6. [Local delivery in turn groups](decisions/execution/local-delivery.md)
 7. [A restarted replica does not trust its disk](decisions/store/store-recovery-gate.md)
 8. [The deterministic simulator](decisions/testing/simulator.md)
-9. [Where the time goes on 200 workers](measurements/0.4.0/fleet.md)
-10. [Failover and late ticks at scale 1](measurements/0.4.0/recovery-diagnosis.md)
+9. [One prepared handoff for moves and failovers](decisions/execution/prepared-handoff.md)
+10. [Where the time goes at the full load](measurements/0.5.0/first-full-load.md), and [on separate machines](measurements/0.5.0/cells-on-separate-machines.md)

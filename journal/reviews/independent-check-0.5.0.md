@@ -70,8 +70,11 @@ The model read the diffs of the changes below, and the removed assertions of the
 | `StatePropertyTest` | Weaker for later turns, which the oracle covers, though not with concurrent handlers |
 | `StoredFormatClusterTest`, `Format3CleanupTest` | Exact, but some stored handlers now end differently than on their own version, as upgrading.md says |
 | `DuplicateNodeTest`, `RecoveredVoterTest`, `StoreNodeTest`, `LeaderPolicyTest`, `DiskFaultTest` | Yes, or stricter |
-| `VoterChangeTest`, which is new | No: after a failure on the overloaded machine, the demotion may take 45 s instead of 30 s. It gained a lower bound |
+| `VoterChangeTest`, which is new | No: after a failure on the overloaded machine, the demotion may take 45 s instead of 30 s. It gained a lower bound. The 30 s have since been restored |
 | `TimeShareTest` | It had dropped its eightfold case once that passed. The case is back |
 | `BacklogTest`, `ClockedConnectionTest`, `MutationTest`, `LocalDeliveryTest`, `FailoverTest` | Yes, or stricter |
 | `UpgradeTest` replaces `Format1BacklogTest` | Stricter in content and order |
 | `WorkerScenarios.requireInterruptedHandlers` | Yes in effect. Its time is lower, but it now requires an outage of the handler's object. It selects evidence, and checks no promise |
+
+Another model read the test changes that this reviewer had made for imports (`ExportClusterTest`, `DataClusterTest`, `RepairClusterTest`, `ObjectLineTest` and the independent check's `checkImport`).
+Each expects the new behavior exactly, or a bound where the number depends on the clock, and none is weaker otherwise.

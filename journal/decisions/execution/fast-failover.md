@@ -1,6 +1,6 @@
 # Recovering a worker in 0.6 s
 
-Version: 0.2.0.
+Version: 0.2.0. Partly superseded by [One prepared handoff for moves and failovers](prepared-handoff.md).
 
 **Problem.** Seen from clients, 65e9703 needed up to 4.7 s after a worker went silent and 4.1 s after the auction house's
 worker was killed. The targets are 0.6 s (killed), 1 s (auction house) and 1.5 s (silent). Reading the code gave four

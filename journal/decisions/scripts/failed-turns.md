@@ -1,6 +1,6 @@
 # What remains of a failed turn
 
-Version: 0.3.0.
+Version: 0.3.0. Superseded by [Only a handler's first turn is undone](first-turn-rule.md).
 
 Version 0.5.0 [replaced this rule](first-turn-rule.md).
 

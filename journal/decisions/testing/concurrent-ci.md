@@ -29,6 +29,16 @@ run in sequence. No test changed.
 | Pin each cluster to its own cores | It needs a wrapper around each forked JVM, works only on Linux, and the first run passed without it |
 | Run all modules' unit tests from one queue | Maven tests a module only after those that it depends on, which makes this the longest step. Removing that would save about 2 minutes, for a launcher of our own |
 
+## What concurrency and faster cores exposed
+
+| Failure | Cause | Change |
+|---|---|---|
+| `NettyNetworkTest` could not bind | Tests picked an ephemeral port and bound it later, and another test's connection took it | All tests use `Ports`, which hands out blocks below the ephemeral range |
+| `RetryTest` got no response | Its scripted server copied a map that the test was filling | A concurrent map |
+| `crossing-chains` found no interrupted handler | It required an end 500 ms after the kill, and the failover had become faster | It requires that the handler's object ran nothing for half a lease. A model that did not write this judged it as strict |
+
+## Duration
+
 The first run, on 32 cores that eight other builds shared (load average up to 77):
 
 | Step | Seconds |
