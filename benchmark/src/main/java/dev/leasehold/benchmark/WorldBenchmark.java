@@ -24,7 +24,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a {@link Workload} and checks the outcome.
@@ -40,6 +42,17 @@ public final class WorldBenchmark {
 
   /** A run in which most commands are refused would check, and cost, too little. */
   private static final double MAX_REFUSED_FRACTION = 0.25;
+
+  /** What is measured after the load. */
+  private record FinalCheck(
+      double clockUncertaintyMillis,
+      boolean isOnSchedule,
+      @Nullable LatencySummary idleChain,
+      @Nullable HardwareLimit limit,
+      @Nullable String failure) {
+    static final FinalCheck PENDING =
+        new FinalCheck(0, false, null, null, "it has not ended, and open commands are not counted");
+  }
 
   private final TargetCluster cluster;
   private final WorldOptions options;
@@ -67,8 +80,14 @@ public final class WorldBenchmark {
     reader = new BatchReader(cluster.getApi(), workload.listLargeObjects());
   }
 
-  /** A failure after the start of the load is returned in the report, with the figures so far. */
-  public WorldReport run() throws IOException, InterruptedException {
+  /**
+   * A failure after the start of the load is returned in the report, with the figures so far.
+   *
+   * @param onLoadEnded gets a preliminary report, because an overloaded cluster can need many
+   *     minutes for the final check
+   */
+  public WorldReport run(Consumer<WorldReport> onLoadEnded)
+      throws IOException, InterruptedException {
     options.externalFaults().stream()
         .flatMap(fault -> fault.nodeNames().stream())
         .filter(name -> !WorldOptions.ExternalFault.ROLES.contains(name))
@@ -96,6 +115,34 @@ public final class WorldBenchmark {
       var timeline = new TimelineRecorder(sampler);
       var runner =
           new PhaseRunner(generators, sampler, timeline, workload.getHotObject(), progress);
+      Function<FinalCheck, WorldReport> createReport =
+          check -> {
+            List<WorldReport.Phase> phases = runner.summarizePhases();
+            return new WorldReport(
+                options.description(),
+                options.definition().scale(),
+                options.seed(),
+                Runtime.getRuntime().availableProcessors(),
+                workerCount,
+                shardCount,
+                options.generatorCount(),
+                check.clockUncertaintyMillis(),
+                workload.getStoredCount(),
+                tickingObjects.size(),
+                workload.getPlayerCount(),
+                importDuration.toMillis() / 1000.0,
+                phases,
+                runner.getNormalMillis(),
+                runner.getSteadyStateThreadUsage(),
+                check.idleChain(),
+                runner.createBreakdown(
+                    check.limit(), workload.getHopCounts(), check.idleChain(), shardCount),
+                check.isOnSchedule() && phases.stream().allMatch(WorldBenchmark::isLoadHeld),
+                check.failure(),
+                violations.getCount(),
+                violations.getExamples(),
+                timeline.listPoints());
+          };
       boolean isOnSchedule = false;
       LatencySummary idleChain = null;
       HardwareLimit limit = null;
@@ -107,6 +154,7 @@ public final class WorldBenchmark {
         sampler.expectTicks((double) tickingObjects.size() / TickWindow.TICK_INTERVAL.toSeconds());
         new PhaseSchedule(options, cluster, generators, installer, injector, runner).runPhases();
         timeline.stopSampling();
+        onLoadEnded.accept(createReport.apply(FinalCheck.PENDING));
         clockUncertaintyMillis = generators.measureClockUncertaintyMillis();
         try {
           generators.drainCommands();
@@ -138,31 +186,9 @@ public final class WorldBenchmark {
         failure = e.toString();
         progress.accept("The run failed: " + failure);
       }
-      List<WorldReport.Phase> phases = runner.summarizePhases();
-      verifyRefusals(phases);
-      return new WorldReport(
-          options.description(),
-          options.definition().scale(),
-          options.seed(),
-          Runtime.getRuntime().availableProcessors(),
-          workerCount,
-          shardCount,
-          options.generatorCount(),
-          clockUncertaintyMillis,
-          workload.getStoredCount(),
-          tickingObjects.size(),
-          workload.getPlayerCount(),
-          importDuration.toMillis() / 1000.0,
-          phases,
-          runner.getNormalMillis(),
-          runner.getSteadyStateThreadUsage(),
-          idleChain,
-          runner.createBreakdown(limit, workload.getHopCounts(), idleChain, shardCount),
-          isOnSchedule && phases.stream().allMatch(WorldBenchmark::isLoadHeld),
-          failure,
-          violations.getCount(),
-          violations.getExamples(),
-          timeline.listPoints());
+      verifyRefusals(runner.summarizePhases());
+      return createReport.apply(
+          new FinalCheck(clockUncertaintyMillis, isOnSchedule, idleChain, limit, failure));
     }
   }
 

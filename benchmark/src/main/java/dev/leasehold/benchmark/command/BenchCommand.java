@@ -20,6 +20,7 @@ import dev.leasehold.cli.ExtensionCommand;
 import dev.leasehold.cli.Installation;
 import dev.leasehold.cli.OutputOptions;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
@@ -112,7 +113,8 @@ public final class BenchCommand implements ExtensionCommand {
       names = "--report",
       paramLabel = "FILE",
       description =
-          "Also write the JSON report to FILE, and its tables of where the time goes to FILE.md.")
+          "Also write the JSON report to FILE, its summary to FILE.txt, and its tables of where the"
+              + " time goes to FILE.md: when the load ends, and again after the final check.")
   private @Nullable Path reportFile;
 
   @Option(
@@ -156,7 +158,10 @@ public final class BenchCommand implements ExtensionCommand {
             : reportFile.toAbsolutePath().resolveSibling("");
     var violations = new Violations(new ViolationLog(logDirectory, progress));
     BenchSupport.ClusterTask task =
-        cluster -> printReport(new WorldBenchmark(cluster, options, violations, progress).run());
+        cluster ->
+            printReport(
+                new WorldBenchmark(cluster, options, violations, progress)
+                    .run(this::writeReportFiles));
     if (!clusterOptions.isSpecified()) {
       return BenchSupport.runOnTemporaryCluster(createClusterSettings(), progress, task);
     }
@@ -253,11 +258,21 @@ public final class BenchCommand implements ExtensionCommand {
 
   private int printReport(WorldReport report) throws IOException {
     output.print(BenchSupport.JSON.valueToTree(report), WorldSummary.formatReport(report));
-    if (reportFile != null) {
+    writeReportFiles(report);
+    return report.violationCount() == 0 && report.failure() == null ? 0 : 1;
+  }
+
+  private void writeReportFiles(WorldReport report) {
+    if (reportFile == null) {
+      return;
+    }
+    try {
       BenchSupport.JSON.writeValue(reportFile.toFile(), report);
       Files.writeString(
           Path.of(reportFile + ".md"), BreakdownMarkdown.formatBreakdown(report.breakdown()));
+      Files.writeString(Path.of(reportFile + ".txt"), WorldSummary.formatReport(report) + "\n");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
-    return report.violationCount() == 0 && report.failure() == null ? 0 : 1;
   }
 }
