@@ -147,7 +147,7 @@ class MutationTest {
   void detectsDoubledTick() throws Exception {
     assertDetected(
         Check.P3,
-        WORKER + "executor/TurnRunner.java",
+        WORKER + "executor/ScheduleRunner.java",
         Map.of(
             "turn.consumeInput(new TurnInput.Tick(",
             "if (nowMillis % 7 != 0) turn.consumeInput(new TurnInput.Tick("));

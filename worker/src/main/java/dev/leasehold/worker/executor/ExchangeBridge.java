@@ -113,7 +113,7 @@ final class ExchangeBridge implements ExchangeHost {
         isSettled ? new ReplyAddress.SettlementHook(leg) : ReplyAddress.NONE;
     if (function == null) {
       Failure failure = createMissingHookFailure(hook);
-      handlers.sendFailure(replyAddress, hook.getScriptName(), null, failure);
+      handlers.getReplies().sendFailure(replyAddress, hook.getScriptName(), null, failure);
       return failure;
     }
     StepResult result =

@@ -1,6 +1,5 @@
 package dev.leasehold.worker.executor;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.object.exchange.ExchangeAgent;
@@ -9,8 +8,6 @@ import dev.leasehold.object.schedule.SleepTable;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.control.ScriptLogEntry;
-import dev.leasehold.protocol.object.DeadLetterContent;
-import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.script.HandlerKind;
 import dev.leasehold.script.Invocation;
@@ -18,13 +15,12 @@ import dev.leasehold.script.PlanResult;
 import dev.leasehold.script.ScriptInstance;
 import dev.leasehold.script.StepResult;
 import dev.leasehold.script.SuspendedHandler;
-import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Starts and resumes handlers in the current turn, and routes each handler's reply. */
+/** Starts and resumes handlers in the current turn. */
 final class HandlerRunner {
   static final byte[] NO_ARGUMENTS = {};
 
@@ -37,6 +33,7 @@ final class HandlerRunner {
   private final ReleaseCache releases;
   private final ExchangeBridge exchanges;
   private final ScriptBridge host;
+  private final ReplySender replies;
   private long currentHandlerId;
 
   HandlerRunner(
@@ -50,6 +47,7 @@ final class HandlerRunner {
     this.clock = clock;
     this.turn = turn;
     this.releases = releases;
+    replies = new ReplySender(clock, turn);
     exchanges = new ExchangeBridge(clock, turn, chainBudget, this);
     host = new ScriptBridge(context, clock, turn, releases, chainBudget, memory, exchanges);
   }
@@ -57,6 +55,10 @@ final class HandlerRunner {
   /** Returns the ID of the handler whose step ran last, or 0 if that was its first step. */
   long getCurrentHandlerId() {
     return currentHandlerId;
+  }
+
+  ReplySender getReplies() {
+    return replies;
   }
 
   QueueBridge getQueues() {
@@ -391,99 +393,6 @@ final class HandlerRunner {
     script.setStateJson(json, stateVersion);
   }
 
-  void sendResult(ReplyAddress address, byte[] result) {
-    Activation activation = turn.getActivation();
-    switch (address) {
-      case ReplyAddress.ObjectCall call ->
-          turn.sendInScriptOrder(
-              List.of(call.caller()), new ObjectMessage.Result(call.operation(), result));
-      case ReplyAddress.ClientCall call ->
-          turn.replyToCall(
-              call.key(), new ObjectReply.Success(result, activation.getLog().advanceVersion()));
-      case ReplyAddress.UnloggedQuery query ->
-          replyToQuery(query, createReadReply(result, query.check()));
-      case ReplyAddress.ClientRead read -> replyToRead(read, createReadReply(result, read.check()));
-      case ReplyAddress.None _,
-          ReplyAddress.Tick _,
-          ReplyAddress.OneWay _,
-          ReplyAddress.SettlementHook _ -> {}
-    }
-  }
-
-  void sendFailure(ReplyAddress address, String method, @Nullable String callId, Failure failure) {
-    turn.history.setFailure(
-        callId, method, turn.getActivation().getBoundReleaseNumber(), failure.code());
-    switch (address) {
-      case ReplyAddress.ObjectCall call ->
-          turn.sendInScriptOrder(
-              List.of(call.caller()), new ObjectMessage.Rejection(call.operation(), failure));
-      case ReplyAddress.ClientCall call -> turn.replyToCall(call.key(), failure);
-      case ReplyAddress.ClientRead read -> replyToRead(read, failure);
-      case ReplyAddress.UnloggedQuery query -> replyToQuery(query, failure);
-      case ReplyAddress.OneWay send ->
-          addDeadLetter(
-              send.sender(), method, send.arguments(), callId, failure, /* isHook= */ false);
-      case ReplyAddress.SettlementHook hook ->
-          addDeadLetter(null, method, hook.leg(), callId, failure, /* isHook= */ true);
-      case ReplyAddress.None _, ReplyAddress.Tick _ -> {}
-    }
-  }
-
-  private void addDeadLetter(
-      @Nullable String sender,
-      String name,
-      byte[] arguments,
-      @Nullable String callId,
-      Failure failure,
-      boolean isHook) {
-    int releaseNumber = turn.getActivation().getBoundReleaseNumber();
-    turn.addDeadLetter(
-        new DeadLetterContent(
-            sender,
-            name,
-            arguments,
-            callId,
-            releaseNumber,
-            clock.getWallTimeMillis(),
-            failure,
-            isHook,
-            turn.resolveRoot(),
-            /* recordsSuspension= */ true));
-  }
-
-  private ObjectReply createReadReply(byte[] result, @Nullable SubscriptionCheck check) {
-    Activation activation = turn.getActivation();
-    return new ObjectReply.Success(
-        check == null ? result : check.encodeVerdict(activation, result, clock.getWallTimeMillis()),
-        activation.getLog().getVersion());
-  }
-
-  private void replyToQuery(ReplyAddress.UnloggedQuery query, ObjectReply reply) {
-    OperationId operation = query.operation();
-    if (operation == null) {
-      turn.replyToRead(query.deliveryId(), reply);
-    } else {
-      UnloggedQueries.sendResponse(
-          turn.getActivation(),
-          query.deliveryId(),
-          switch (reply) {
-            case ObjectReply.Success success ->
-                new ObjectMessage.Result(operation, success.result());
-            case Failure failure -> new ObjectMessage.Rejection(operation, failure);
-          });
-    }
-    // The leader forwards no response to a call that the query has not awaited.
-    UnloggedQueries.cancelQuery(turn.getActivation(), query.deliveryId());
-  }
-
-  private void replyToRead(ReplyAddress.ClientRead read, ObjectReply reply) {
-    Activation activation = turn.getActivation();
-    if (read.epoch() == activation.epoch
-        && read.linkNumber() == activation.registration.getLinkNumber()) {
-      turn.replyToRead(read.deliveryId(), reply);
-    }
-  }
-
   /** Makes a suspended handler the current one, or returns null if it is gone. */
   private @Nullable HandlerContext enterHandler(long handlerId) {
     byte[] attachment = turn.getActivation().getScript().getAttachment(handlerId);
@@ -557,16 +466,16 @@ final class HandlerRunner {
         failure = Failure.createScriptError(termination.report());
         termination = null;
       }
-      sendFailure(
+      replies.sendFailure(
           handler.replyAddress(),
           handler.method(),
           handler.chain().callId(),
           failure.withAfterSuspension(result.attachment() != null));
     } else if (result.result() != null) {
-      sendResult(handler.replyAddress(), result.result());
+      replies.sendResult(handler.replyAddress(), result.result());
     }
     if (result.unhandledFailure() != null) {
-      reportUnhandledFailure(handler, result.unhandledFailure());
+      replies.reportUnhandledFailure(handler, result.unhandledFailure());
     }
     if (failure != null && result.hasKeptChanges()) {
       String typeName = ObjectIds.getType(activation.objectId);
@@ -574,7 +483,7 @@ final class HandlerRunner {
       host.log("warn", ScriptLogEntry.KEPT_CHANGES_PREFIX + failure.message());
     }
     if (termination != null) {
-      reportTermination(handler, termination);
+      replies.reportTermination(handler, termination);
     }
     if (handler.replyAddress() instanceof ReplyAddress.Tick
         && (result.hasReply() || result.finished())) {
@@ -595,39 +504,6 @@ final class HandlerRunner {
         && (failure != null || (result.finished() && agent.hasOpenWork()))) {
       turn.defer(() -> agent.abortExchanges(exchanges, result.handlerId()));
     }
-  }
-
-  private void reportUnhandledFailure(HandlerContext handler, Failure failure) {
-    boolean isQuery =
-        handler.replyAddress() instanceof ReplyAddress.UnloggedQuery
-            || handler.replyAddress() instanceof ReplyAddress.ClientRead;
-    if (!isQuery) {
-      addDeadLetter(
-          null,
-          handler.method(),
-          "null".getBytes(UTF_8),
-          handler.chain().callId(),
-          new Failure(
-              ErrorCode.SCRIPT_ERROR,
-              "Unhandled after the handler had returned: " + failure.message(),
-              DeadLetterContent.UNHANDLED_REJECTION_REASON,
-              failure.details()),
-          /* isHook= */ false);
-    }
-  }
-
-  private void reportTermination(HandlerContext handler, StepResult.Termination termination) {
-    addDeadLetter(
-        null,
-        handler.method(),
-        termination.arguments().length == 0 ? "null".getBytes(UTF_8) : termination.arguments(),
-        handler.chain().callId(),
-        new Failure(
-            ErrorCode.SCRIPT_ERROR,
-            termination.report(),
-            DeadLetterContent.HANDLER_TERMINATED_REASON,
-            null),
-        /* isHook= */ false);
   }
 
   /** Logs errors, and refusals that no caller would see. */

@@ -86,9 +86,9 @@ final class OperatorRequests {
                   .formatted(activation.objectId, result.length, MAX_RESULT_BYTES));
     }
     if (failure == null) {
-      handlers.sendResult(replyAddress, result);
+      handlers.getReplies().sendResult(replyAddress, result);
     } else {
-      handlers.sendFailure(replyAddress, "", null, failure);
+      handlers.getReplies().sendFailure(replyAddress, "", null, failure);
     }
   }
 

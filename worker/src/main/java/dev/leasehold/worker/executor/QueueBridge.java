@@ -152,16 +152,18 @@ final class QueueBridge {
     List<String> fields = StringArrays.parseJson(arguments);
     SleepTable sleeps = turn.getActivation().getLog().getOrCreateSleeps();
     SleepTable.Sleep timeout = sleeps.findRequestTimeout(fields.getFirst());
-    handlers.sendResult(replyAddress, String.valueOf(timeout != null).getBytes(UTF_8));
+    handlers.getReplies().sendResult(replyAddress, String.valueOf(timeout != null).getBytes(UTF_8));
     if (timeout == null) {
-      handlers.sendFailure(
-          new ReplyAddress.OneWay(queueId, arguments),
-          method,
-          chain.callId(),
-          RequestFailures.createRefusal(
-              "no_waiter",
-              "No handler awaits the response of %s to request %s. It has timed out, was already answered or was undone by a restore, or its handler has ended"
-                  .formatted(queueId, fields.getFirst())));
+      handlers
+          .getReplies()
+          .sendFailure(
+              new ReplyAddress.OneWay(queueId, arguments),
+              method,
+              chain.callId(),
+              RequestFailures.createRefusal(
+                  "no_waiter",
+                  "No handler awaits the response of %s to request %s. It has timed out, was already answered or was undone by a restore, or its handler has ended"
+                      .formatted(queueId, fields.getFirst())));
     } else {
       sleeps.removeSleep(timeout);
       settleOperation(

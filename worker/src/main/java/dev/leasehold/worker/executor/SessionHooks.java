@@ -77,9 +77,9 @@ final class SessionHooks {
             attachConnection(StringArrays.parseJson(arguments), requireNonNull(sender), chain);
       }
       if (failure == null) {
-        handlers.sendResult(replyAddress, "null".getBytes(UTF_8));
+        handlers.getReplies().sendResult(replyAddress, "null".getBytes(UTF_8));
       } else {
-        handlers.sendFailure(replyAddress, method, chain.callId(), failure);
+        handlers.getReplies().sendFailure(replyAddress, method, chain.callId(), failure);
       }
     } else if (isFromGateway && method.equals(DETACH)) {
       detachConnection(StringArrays.parseJson(arguments));
@@ -260,13 +260,16 @@ final class SessionHooks {
     } else if (activation.hasHook(TypeManifest.ON_DISCONNECT)) {
       startHook(TypeManifest.ON_DISCONNECT, session, handlers.createOwnChain());
     } else if (session.phase().expectsOnDisconnect()) {
-      handlers.sendFailure(
-          new ReplyAddress.SettlementHook(session.encodeHookArgument()),
-          TypeManifest.ON_DISCONNECT,
-          null,
-          RequestFailures.createNotFound(
-              "%s runs release %d, which lacks the onDisconnect of the release that began session %s"
-                  .formatted(activation.objectId, activation.getReleaseNumber(), session.id())));
+      handlers
+          .getReplies()
+          .sendFailure(
+              new ReplyAddress.SettlementHook(session.encodeHookArgument()),
+              TypeManifest.ON_DISCONNECT,
+              null,
+              RequestFailures.createNotFound(
+                  "%s runs release %d, which lacks the onDisconnect of the release that began session %s"
+                      .formatted(
+                          activation.objectId, activation.getReleaseNumber(), session.id())));
     }
   }
 

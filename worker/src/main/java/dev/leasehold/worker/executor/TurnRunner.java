@@ -5,51 +5,32 @@ import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.object.exchange.ExchangeAgent;
 import dev.leasehold.object.exchange.OperationId;
-import dev.leasehold.object.schedule.ObjectTimer;
-import dev.leasehold.object.schedule.Schedule;
-import dev.leasehold.object.schedule.SleepTable;
 import dev.leasehold.protocol.ErrorCode;
-import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.object.DeadLetterContent;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.protocol.object.ObjectRequest;
 import dev.leasehold.protocol.release.PlayerAccess;
-import dev.leasehold.protocol.release.RuntimeTypes;
 import dev.leasehold.protocol.release.TypeManifest;
 import dev.leasehold.protocol.shard.ChainRoot;
 import dev.leasehold.protocol.shard.Quarantine;
 import dev.leasehold.protocol.shard.TurnInput;
-import dev.leasehold.script.HandlerKind;
-import dev.leasehold.script.StepResult;
 import dev.leasehold.script.legacy.WithheldChanges;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Runs an activation's next turn: an input, an exchange step, a tick, a timer or a migration. */
 final class TurnRunner {
-  private static final byte[] JSON_NULL = "null".getBytes(UTF_8);
-
-  /**
-   * A shard delivers a limited number of unconsumed responses, and the message that ends a lock may
-   * wait behind them. So a locked object sends further ones to itself again.
-   */
-  private static final int MAX_LOCKED_RESPONSE_COUNT = 256;
-
-  /** The shard's limit counts bytes too, so a larger response is never held. */
-  private static final int MAX_LOCKED_RESPONSE_BYTES = 1024;
-
   private final WorkerMetrics metrics;
   private final TurnClock clock;
   private final Turn turn;
   private final ReleaseCache releases;
   private final AdmissionControl admission;
-  private final ChainBudget chainBudget;
   private final RetainedLogLimit logLimit;
   private final HandlerRunner handlers;
   private final ExchangeBridge exchangeHost;
   private final OperatorRequests operatorRequests;
   private final SessionHooks sessions;
-  private final boolean pausesImportedTimers;
+  private final MethodInvoker invoker;
+  private final ScheduleRunner schedule;
 
   TurnRunner(
       ExecutorContext context,
@@ -64,14 +45,19 @@ final class TurnRunner {
     this.turn = turn;
     this.releases = releases;
     this.admission = admission;
-    this.chainBudget = chainBudget;
     this.logLimit = logLimit;
     this.handlers = handlers;
     metrics = context.metrics();
-    pausesImportedTimers = context.limits().pausesImportedTimers();
     exchangeHost = handlers.getExchangeHost();
     sessions = new SessionHooks(clock, turn, handlers);
     operatorRequests = new OperatorRequests(context.workerName(), handlers);
+    invoker = new MethodInvoker(clock, turn, chainBudget, handlers, sessions);
+    schedule = new ScheduleRunner(context, clock, turn, handlers, invoker, sessions);
+  }
+
+  /** See {@link ScheduleRunner#getScheduleDelayMillis}. */
+  long getScheduleDelayMillis(Activation activation) {
+    return schedule.getScheduleDelayMillis(activation);
   }
 
   /** Returns false if there was nothing to run. */
@@ -109,7 +95,7 @@ final class TurnRunner {
     }
     return isForInputs
         ? runInput(activation)
-        : (!activation.isAwaitingShard() && runDueWork(activation));
+        : (!activation.isAwaitingShard() && schedule.runDueWork(activation));
   }
 
   private void advanceMigrationWait(Activation activation) {
@@ -145,7 +131,7 @@ final class TurnRunner {
     }
     activation.mailbox.clearAfterLock();
     admission.applyTypeThrottle(activation);
-    return !activation.isAwaitingShard() && runDueWork(activation);
+    return !activation.isAwaitingShard() && schedule.runDueWork(activation);
   }
 
   /** Returns whether the exchange agent has a pending turn, which has then begun. */
@@ -166,7 +152,7 @@ final class TurnRunner {
     if (input == null) {
       return false;
     }
-    if (mustHoldBack(activation, input)) {
+    if (InputHolds.mustHoldBack(activation, input, releases)) {
       activation.mailbox.hold(input);
       return true;
     }
@@ -206,37 +192,6 @@ final class TurnRunner {
     return true;
   }
 
-  /**
-   * Starts a method or query for an object or timer, or sends it the reason why that cannot run.
-   */
-  private void invokeMethod(
-      String name,
-      byte[] arguments,
-      @Nullable String caller,
-      boolean queryOnly,
-      Chain chain,
-      ReplyAddress replyAddress) {
-    MethodBinding method = findFunction(name, /* isHook= */ false);
-    if (method == null
-        && (sessions.tryRunRequest(name, arguments, caller, chain, replyAddress)
-            || handlers
-                .getQueues()
-                .tryTakeResponse(name, arguments, caller, chain, replyAddress, handlers))) {
-      return;
-    }
-    Failure failure = prepareHandler(name, method, caller, queryOnly, chain);
-    if (failure == null) {
-      StepResult result =
-          handlers.startHandler(requireNonNull(method), arguments, caller, chain, replyAddress);
-      if (name.equals(RuntimeTypes.APPEND)
-          && requireNonNull(turn.getActivation().getType()).isQueue) {
-        handlers.getQueues().acceptAppendResult(result.result());
-      }
-    } else {
-      handlers.sendFailure(replyAddress, name, chain.callId(), failure);
-    }
-  }
-
   /** A failure before the handler starts is not logged, so it leaves the call ID unused. */
   private void invokeForClient(
       Input.FromClient input,
@@ -247,12 +202,12 @@ final class TurnRunner {
       @Nullable String callId) {
     turn.setRoot(new ChainRoot("", ChainRoot.hashMethod(name)));
     Chain chain = handlers.createChain(callId).withPlayer(findPlayer(input.request()));
-    MethodBinding method = findFunction(name, isHook);
+    MethodBinding method = invoker.findFunction(name, isHook);
     // A missing method is reported as such, but a missing hook does not lift the access rules.
     Failure failure =
         method == null && !isHook ? null : checkRequest(turn.getActivation(), input.request());
     if (failure == null) {
-      failure = prepareHandler(name, method, caller, input.call() == null, chain);
+      failure = invoker.prepareHandler(name, method, caller, input.call() == null, chain);
     }
     if (failure == null) {
       handlers.startHandler(
@@ -328,152 +283,6 @@ final class TurnRunner {
         && checkRequest(activation, invoke) == null;
   }
 
-  private @Nullable MethodBinding findFunction(String name, boolean isHook) {
-    TypeBinding type = turn.getActivation().getType();
-    if (type == null) {
-      return null;
-    }
-    return isHook ? type.findHook(name) : type.findMethodOrQuery(name);
-  }
-
-  /**
-   * Creates the object if that is needed and allowed. Returns why {@code method} cannot start, or
-   * null.
-   */
-  private @Nullable Failure prepareHandler(
-      String name,
-      @Nullable MethodBinding method,
-      @Nullable String caller,
-      boolean queryOnly,
-      Chain chain) {
-    Activation activation = turn.getActivation();
-    Failure failure = checkInvocation(activation, name, method, queryOnly, chain);
-    if (failure == null) {
-      failure = chainBudget.checkLimits(chain);
-    }
-    if (failure == null && !activation.exists()) {
-      failure = handlers.initObject(HandlerRunner.NO_ARGUMENTS, caller, chain);
-    }
-    if (failure == null && requireNonNull(activation.getType()).isQueue) {
-      activation.recordQueueCall(name);
-    }
-    return failure;
-  }
-
-  private @Nullable Failure checkInvocation(
-      Activation activation,
-      String name,
-      @Nullable MethodBinding method,
-      boolean queryOnly,
-      Chain chain) {
-    TypeBinding type = activation.getType();
-    if (activation.getBlockingFailure() != null) {
-      return activation.getBlockingFailure();
-    }
-    if (type == null) {
-      return RequestFailures.createUnknownType(activation);
-    }
-    if (method == null) {
-      return RequestFailures.createNotFound(
-          "Type "
-              + type.manifest.name()
-              + " has no method or query "
-              + name
-              + (activation.isAwaitingMigration()
-                  ? " in release %d, which %s runs until its suspended handlers have ended and it is migrated"
-                      .formatted(type.releaseNumber, activation.objectId)
-                  : ""));
-    }
-    boolean isQuery = method.kind == HandlerKind.QUERY;
-    if (!activation.exists()) {
-      if (isQuery || activation.isDestroyed() || !type.manifest.autoCreate()) {
-        return RequestFailures.createMissingObject(activation);
-      }
-      String creationError = ObjectIds.findCreationError(activation.objectId);
-      if (creationError != null) {
-        return new Failure(ErrorCode.INVALID_REQUEST, creationError);
-      }
-    }
-    if (activation.isDestructionPending()) {
-      return RequestFailures.createPendingDestruction(activation);
-    }
-    if (queryOnly && !isQuery) {
-      return Failure.createScriptError(
-          "A query can call only queries, but " + method.qualifiedName + " is a method");
-    }
-    if (activation.registration.getSettings().disabledMethods().contains(method.qualifiedName)) {
-      return RequestFailures.createRefusal(
-          "method_disabled", method.qualifiedName + " is disabled by an operator");
-    }
-    return method.overruns.checkBudget(activation.objectId, chain.player(), clock.getNanoTime());
-  }
-
-  private static boolean runsScript(ObjectRequest request) {
-    return request instanceof ObjectRequest.Invoke
-        || request instanceof ObjectRequest.InvokeForGateway
-        || request instanceof ObjectRequest.RetryDeadLetter;
-  }
-
-  private boolean mustHoldBack(Activation activation, Input input) {
-    if (activation.isAwaitingShard()) {
-      return !(input instanceof Input.FromClient call) || runsScript(call.request());
-    }
-    if (activation.isLocked()) {
-      return mustWaitForLock(activation, input);
-    }
-    MigrationWait wait = activation.getMigrationWait();
-    if (wait == null && activation.getBlockingFailure() == null) {
-      return false;
-    }
-    return switch (input) {
-      case Input.FromQuery _ -> false;
-      case Input.FromClient call ->
-          wait != null
-              && call.request() instanceof ObjectRequest.Invoke invoke
-              && wait.holdsMethod(invoke.method());
-      case Input.FromObject message ->
-          switch (message.message()) {
-            case ObjectMessage.Request request ->
-                wait != null
-                    && !request.isContinuation()
-                    && !isAwaitedByOldHandler(request)
-                    && wait.holdRequest(message.sender(), request.method());
-            case ObjectMessage.Result _, ObjectMessage.Rejection _ ->
-                activation.isLogUnusable()
-                    || (activation.getBlockingFailure() != null
-                        && activation.hasSuspendedHandlers());
-            case ObjectMessage.ExchangeMessage step ->
-                activation.isLogUnusable() && !ExchangeAgent.isRefusable(step.step());
-          };
-    };
-  }
-
-  private static boolean mustWaitForLock(Activation activation, Input input) {
-    return switch (input) {
-      case Input.FromQuery _ -> true;
-      case Input.FromClient call ->
-          runsScript(call.request())
-              || call.request() instanceof ObjectRequest.Edit
-              || call.request() instanceof ObjectRequest.CancelHandler;
-      case Input.FromObject message ->
-          switch (message.message()) {
-            case ObjectMessage.Request request when !request.isContinuation() -> true;
-            // A service's response that is not held is taken, and its outcome is postponed.
-            case ObjectMessage.Request _, ObjectMessage.Result _, ObjectMessage.Rejection _ ->
-                activation.mailbox.getHeldCount() < MAX_LOCKED_RESPONSE_COUNT
-                    && ObjectMessage.CODEC.encode(message.message()).length
-                        <= MAX_LOCKED_RESPONSE_BYTES;
-            case ObjectMessage.ExchangeMessage _ -> false;
-          };
-    };
-  }
-
-  /** Holding back such a call could deadlock, because a migration may wait for its caller. */
-  private boolean isAwaitedByOldHandler(ObjectMessage.Request request) {
-    return request.operation() != null
-        && request.chain().oldestReleaseNumber() < releases.getActiveNumber();
-  }
-
   private void runMessage(Activation activation, Input.FromObject input) {
     turn.consumeInput(input.id());
     dispatchMessage(activation, input.sender(), input.root(), input.message());
@@ -505,7 +314,7 @@ final class TurnRunner {
             request.operation() == null
                 ? new ReplyAddress.OneWay(sender, request.arguments())
                 : new ReplyAddress.ObjectCall(sender, request.operation());
-        invokeMethod(
+        invoker.invokeMethod(
             request.method(),
             request.arguments(),
             sender,
@@ -553,7 +362,7 @@ final class TurnRunner {
           UnloggedQueries.requestLoggedRerun(activation, input.deliveryId());
       case ObjectMessage.Request request -> {
         metrics.objectMessages.increment();
-        invokeMethod(
+        invoker.invokeMethod(
             request.method(),
             request.arguments(),
             input.sender(),
@@ -582,8 +391,9 @@ final class TurnRunner {
               invoke.subject(),
               input.key().callId());
       case ObjectRequest.InvokeForGateway invoke when permitsWithoutHook(activation, invoke) ->
-          handlers.sendResult(
-              consumeRequest(input), SubscriptionCheck.ALLOW_HISTORY.getBytes(UTF_8));
+          handlers
+              .getReplies()
+              .sendResult(consumeRequest(input), SubscriptionCheck.ALLOW_HISTORY.getBytes(UTF_8));
       case ObjectRequest.InvokeForGateway invoke ->
           invokeForClient(
               input,
@@ -641,222 +451,6 @@ final class TurnRunner {
     }
     turn.consumeInput(call);
     return new ReplyAddress.ClientCall(input.key());
-  }
-
-  /**
-   * Returns the time until a tick, timer, sleep or held input may run, or {@link TimerWheel#NEVER}.
-   */
-  long getScheduleDelayMillis(Activation activation) {
-    if (SessionHooks.findSessionToBegin(activation) != null) {
-      return 0;
-    }
-    long delayMillis =
-        Math.min(
-            getSleepDelayMillis(activation),
-            Math.min(getTickDelayMillis(activation), getTimerDelayMillis(activation)));
-    MigrationWait wait = activation.getMigrationWait();
-    return wait == null
-        ? delayMillis
-        : Math.min(delayMillis, wait.getHoldMillis(clock.getNanoTime()));
-  }
-
-  /**
-   * Ends a sleep, or runs the tick or timer, that has been due longest. Returns false if none is
-   * due.
-   */
-  private boolean runDueWork(Activation activation) {
-    long tickDelayMillis = getTickDelayMillis(activation);
-    long timerDelayMillis = getTimerDelayMillis(activation);
-    long sleepDelayMillis = getSleepDelayMillis(activation);
-    long delayMillis = Math.min(sleepDelayMillis, Math.min(tickDelayMillis, timerDelayMillis));
-    if (delayMillis > 0) {
-      return false;
-    }
-    if (sleepDelayMillis == delayMillis) {
-      endSleep(activation, requireNonNull(activation.getLog().findEarliestSleep()));
-    } else if (timerDelayMillis < tickDelayMillis) {
-      runTimer(activation, requireNonNull(findNextTimer(activation)));
-    } else {
-      runTick(activation);
-    }
-    return true;
-  }
-
-  private long getTickDelayMillis(Activation activation) {
-    TypeBinding type = activation.getType();
-    if (type == null || !type.hasTick()) {
-      return TimerWheel.NEVER;
-    }
-    MigrationWait wait = activation.getMigrationWait();
-    if (!activation.isTicking()
-        || activation.registration.getSettings().ticksPaused()
-        || !activation.acceptsTick()
-        || activation.hasSuspendedTick()
-        || (wait != null && wait.holdsTick(type.tick))) {
-      return TimerWheel.NEVER;
-    }
-    long delayMillis = activation.planNextTick(clock.getWallTimeMillis());
-    long nowNanos = clock.getNanoTime();
-    long pauseNanos =
-        Math.max(
-            getSchedulePauseNanos(activation),
-            type.tick.overruns.getWaitNanos(activation.objectId, nowNanos));
-    return applyPause(delayMillis, pauseNanos);
-  }
-
-  private static long applyPause(long delayMillis, long pauseNanos) {
-    return pauseNanos > 0
-        ? Math.max(delayMillis, Math.ceilDiv(pauseNanos, TurnClock.NANOS_PER_MILLI))
-        : delayMillis;
-  }
-
-  private long getTimerDelayMillis(Activation activation) {
-    ObjectTimer timer = activation.acceptsTick() ? findNextTimer(activation) : null;
-    // A world that is imported while ticks are paused stays as the file describes it.
-    boolean isPaused =
-        pausesImportedTimers
-            && activation.isFreshImport()
-            && activation.registration.getSettings().ticksPaused();
-    if (timer == null || isPaused) {
-      return TimerWheel.NEVER;
-    }
-    return applyPause(
-        timer.dueTimeMillis() - clock.getWallTimeMillis(),
-        isSessionTimer(timer) ? 0 : getSchedulePauseNanos(activation));
-  }
-
-  private static boolean isSessionTimer(ObjectTimer timer) {
-    return timer.name().startsWith(RuntimeTypes.SESSION_TIMER_PREFIX);
-  }
-
-  private static boolean holdsTimer(MigrationWait wait, ObjectTimer timer) {
-    return wait.holdsMethod(isSessionTimer(timer) ? TypeManifest.ON_DISCONNECT : timer.method());
-  }
-
-  /** Returns the earliest timer, apart from due ones that a waiting migration holds back. */
-  private @Nullable ObjectTimer findNextTimer(Activation activation) {
-    Schedule schedule = activation.getSchedule();
-    MigrationWait wait = activation.getMigrationWait();
-    long nowMillis = clock.getWallTimeMillis();
-    long pauseNanos = getSchedulePauseNanos(activation);
-    if (pauseNanos > 0) {
-      // A session must end although the object's ticks and other timers are delayed.
-      long pauseEndMillis = nowMillis + pauseNanos / TurnClock.NANOS_PER_MILLI;
-      ObjectTimer timer =
-          schedule.findEarliestTimer(
-              next ->
-                  next.dueTimeMillis() > pauseEndMillis
-                      || (isSessionTimer(next) && (wait == null || !holdsTimer(wait, next))));
-      if (timer != null && timer.dueTimeMillis() <= pauseEndMillis) {
-        return timer;
-      }
-    }
-    return wait == null
-        ? schedule.getEarliestTimer()
-        : schedule.findEarliestTimer(
-            timer -> timer.dueTimeMillis() > nowMillis || !holdsTimer(wait, timer));
-  }
-
-  /** Returns for how long backpressure or the creation limit stops ticks and scripts' timers. */
-  private long getSchedulePauseNanos(Activation activation) {
-    long nowNanos = clock.getNanoTime();
-    return Math.max(
-        activation.getTickNotBeforeNanos() - nowNanos,
-        requireNonNull(activation.getType())
-            .creationLimit
-            .getWaitNanos(activation.getSchedule().getCreatorTypes(), nowNanos));
-  }
-
-  private void runTick(Activation activation) {
-    Schedule schedule = activation.getSchedule();
-    long nowMillis = clock.getWallTimeMillis();
-    long latenessMillis = nowMillis - schedule.getNextTickMillis();
-    turn.begin(activation);
-    StepResult result =
-        handlers.startRootHandler(
-            requireNonNull(activation.getType()).tick,
-            HandlerRunner.NO_ARGUMENTS,
-            ReplyAddress.TICK);
-    if (!result.hasReply()) {
-      activation.suspendTick(result.handlerId());
-    }
-    if (result.failure() == null) {
-      turn.consumeInput(new TurnInput.Tick(activation.advanceTickNumber()));
-      schedule.completeTick(nowMillis);
-      metrics.ticks.increment();
-      metrics.tickLateness.record(latenessMillis, TimeUnit.MILLISECONDS);
-      turn.finish();
-    } else {
-      schedule.failTick(nowMillis);
-      turn.finish();
-      if (!turn.group.hasRecord()) {
-        // The next owner would otherwise take the failed tick for a missed one.
-        turn.writeRecord(activation, 0);
-      }
-    }
-  }
-
-  private void runTimer(Activation activation, ObjectTimer timer) {
-    turn.begin(activation);
-    activation.markInputConsumed();
-    activation.getSchedule().removeTimer(timer.name());
-    StoredSession session = StoredSession.fromTimer(timer);
-    if (session != null) {
-      sessions.runTimer(session);
-    } else if (!SubscriberAdmissions.isAdmission(timer)
-        && !postponeForPlayerBudget(activation, timer)) {
-      invokeMethod(
-          timer.method(),
-          timer.arguments(),
-          null,
-          false,
-          handlers.createOwnChain().withPlayer(timer.player()),
-          new ReplyAddress.OneWay(null, timer.arguments()));
-    }
-    turn.finish();
-    activation.markUsed(clock.getNanoTime());
-  }
-
-  /**
-   * Sets {@code timer} again and returns true if its player's overrun budget is used up. Failing it
-   * would let that player cancel work on which others depend.
-   */
-  private boolean postponeForPlayerBudget(Activation activation, ObjectTimer timer) {
-    MethodBinding method = findFunction(timer.method(), /* isHook= */ false);
-    long waitNanos =
-        method == null
-            ? 0
-            : method.overruns.getPlayerWaitNanos(
-                activation.objectId, timer.player(), clock.getNanoTime());
-    if (waitNanos > 0) {
-      long dueTimeMillis = clock.getWallTimeMillis() + applyPause(0, waitNanos);
-      activation
-          .getSchedule()
-          .setTimer(
-              new ObjectTimer(
-                  timer.name(), dueTimeMillis, timer.method(), timer.arguments(), timer.player()));
-    }
-    return waitNanos > 0;
-  }
-
-  private long getSleepDelayMillis(Activation activation) {
-    SleepTable.Sleep sleep = activation.getLog().findEarliestSleep();
-    return sleep == null || !activation.canResumeHandlers()
-        ? TimerWheel.NEVER
-        : sleep.dueTimeMillis() - clock.getWallTimeMillis();
-  }
-
-  private void endSleep(Activation activation, SleepTable.Sleep sleep) {
-    turn.begin(activation);
-    activation.getLog().getOrCreateSleeps().removeSleep(sleep);
-    OperationId operation = new OperationId(sleep.handlerId(), sleep.operationIndex());
-    if (sleep.requestId() == null) {
-      handlers.resolveOperation(operation, JSON_NULL);
-    } else {
-      handlers.rejectOperation(operation, QueueBridge.createTimeoutFailure(sleep.requestId()));
-    }
-    turn.finish();
-    activation.markUsed(clock.getNanoTime());
   }
 
   /**
