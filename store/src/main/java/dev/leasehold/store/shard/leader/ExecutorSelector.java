@@ -1,8 +1,13 @@
 package dev.leasehold.store.shard.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.leasehold.store.shard.state.ShardState;
 import dev.leasehold.store.shard.state.StoredObject;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
+import java.util.Map;
+import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * preferred only up to a quota per round, and more objects than that, as from a failover or a
  * drain, are spread evenly.
  */
-final class ExecutorSelector {
+final class ExecutorSelector implements Successors {
   /** The number of executors with credit that one decision compares. */
   private static final int CANDIDATE_COUNT = 32;
 
@@ -40,6 +45,7 @@ final class ExecutorSelector {
   private final ObjectQueues queues;
 
   private final List<WorkerSession> sessions;
+  private final Map<StoredObject, WorkerSession> reservations = new WeakHashMap<>();
   private int sessionCursor;
   private int quota = MIN_QUOTA;
   private long startUpLimit = MIN_START_UP_LIMIT;
@@ -90,6 +96,37 @@ final class ExecutorSelector {
 
     return object.getLogLength() >= HEAVY_LOG_BYTES
         || queues.table.getSize(object.getHandle()) >= HEAVY_INPUT_COUNT;
+  }
+
+  @Override
+  public @Nullable WorkerSession findSuccessor(StoredObject object) {
+    WorkerSession reserved = reservations.get(object);
+    if (reserved != null && isSuccessor(reserved, object)) {
+      return reserved;
+    }
+    long nowNanos = term.loop.getNanoTime();
+    WorkerSession cold = null;
+    for (int offset = 0; offset < sessions.size(); offset++) {
+      WorkerSession session =
+          sessions.get(Math.floorMod(HashCommon.mix(object.getHandle()) + offset, sessions.size()));
+      if (isSuccessor(session, object)) {
+        if (!session.isNewerThan(nowNanos - RESTART_NANOS)) {
+          return session;
+        }
+        cold = cold == null ? session : cold;
+      }
+    }
+    return cold;
+  }
+
+  @Override
+  public @Nullable WorkerSession reserveSuccessor(StoredObject object) {
+    return reservations.compute(object, (_, _) -> findSuccessor(object));
+  }
+
+  private static boolean isSuccessor(WorkerSession session, StoredObject object) {
+    return session.isAvailable()
+        && !session.registration.workerName.equals(requireNonNull(object.getOwner()).workerName);
   }
 
   /** Begins a series of choices, for some of {@code waitingCount} objects. */
