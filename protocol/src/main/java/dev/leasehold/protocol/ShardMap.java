@@ -1,7 +1,10 @@
 package dev.leasehold.protocol;
 
+import dev.leasehold.protocol.codec.Added;
 import dev.leasehold.protocol.shard.Frame;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -13,8 +16,13 @@ import java.util.stream.Stream;
  * @param ranges sorted by {@code firstHash}, which is 0 in the first. Each ends where the next
  *     begins
  * @param usesPartitionKeys whether an ID with a partition key is routed by that key
+ * @param emptyShardIds the shards that own no range, in ascending order
  */
-public record ShardMap(long version, List<Range> ranges, boolean usesPartitionKeys) {
+public record ShardMap(
+    long version,
+    List<Range> ranges,
+    boolean usesPartitionKeys,
+    @Added List<Integer> emptyShardIds) {
   /** The exclusive end of the last range. */
   public static final long HASH_LIMIT = 1L << 32;
 
@@ -22,6 +30,7 @@ public record ShardMap(long version, List<Range> ranges, boolean usesPartitionKe
 
   public ShardMap {
     ranges = List.copyOf(ranges);
+    emptyShardIds = emptyShardIds.stream().distinct().sorted().toList();
     if (version < 0) {
       throw new IllegalArgumentException("version (%d) must not be negative".formatted(version));
     }
@@ -35,12 +44,24 @@ public record ShardMap(long version, List<Range> ranges, boolean usesPartitionKe
             "firstHash (%d) must be above %d and below %d"
                 .formatted(range.firstHash(), previousHash, HASH_LIMIT));
       }
-      if (range.shardId() < 0 || range.shardId() >= Frame.MAX_SHARD_COUNT) {
+      checkShardId(range.shardId());
+      if (emptyShardIds.contains(range.shardId())) {
         throw new IllegalArgumentException(
-            "shardId (%d) must be from 0 to %d"
-                .formatted(range.shardId(), Frame.MAX_SHARD_COUNT - 1));
+            "shardId (%d) is in both ranges and emptyShardIds".formatted(range.shardId()));
       }
       previousHash = range.firstHash();
+    }
+    emptyShardIds.forEach(ShardMap::checkShardId);
+  }
+
+  public ShardMap(long version, List<Range> ranges, boolean usesPartitionKeys) {
+    this(version, ranges, usesPartitionKeys, List.of());
+  }
+
+  private static void checkShardId(int shardId) {
+    if (shardId < 0 || shardId >= Frame.MAX_SHARD_COUNT) {
+      throw new IllegalArgumentException(
+          "shardId (%d) must be from 0 to %d".formatted(shardId, Frame.MAX_SHARD_COUNT - 1));
     }
   }
 
@@ -82,6 +103,10 @@ public record ShardMap(long version, List<Range> ranges, boolean usesPartitionKe
     return ObjectIds.computeHash(key == null ? objectId : key) >>> Integer.SIZE;
   }
 
+  public int getShardIdOfHash(long hash) {
+    return ranges.get(findRangeIndex(hash)).shardId();
+  }
+
   private int findRangeIndex(long hash) {
     int low = 0;
     int high = ranges.size() - 1;
@@ -96,9 +121,12 @@ public record ShardMap(long version, List<Range> ranges, boolean usesPartitionKe
     return low;
   }
 
-  /** Returns the distinct shard IDs in ascending order. */
+  /** Returns the IDs of all shards, with or without a range, in ascending order. */
   public List<Integer> getShardIds() {
-    return ranges.stream().map(Range::shardId).distinct().sorted().toList();
+    return Stream.concat(ranges.stream().map(Range::shardId), emptyShardIds.stream())
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   /** Returns {@link #getShardIds}, followed by the ID of the control group. */
@@ -106,18 +134,25 @@ public record ShardMap(long version, List<Range> ranges, boolean usesPartitionKe
     return Stream.concat(getShardIds().stream(), Stream.of(Frame.CONTROL_GROUP_ID)).toList();
   }
 
-  /** Returns the first and last hash of each range of {@code shardId}, in hexadecimal. */
-  public List<String> formatRanges(int shardId) {
+  /** Returns the ranges of {@code shardId} in ascending order. */
+  public List<HashRange> listRanges(int shardId) {
     return IntStream.range(0, ranges.size())
         .filter(index -> ranges.get(index).shardId() == shardId)
         .mapToObj(
             index ->
-                "%08x-%08x"
-                    .formatted(
-                        ranges.get(index).firstHash(),
-                        (index + 1 < ranges.size() ? ranges.get(index + 1).firstHash() : HASH_LIMIT)
-                            - 1))
+                new HashRange(
+                    ranges.get(index).firstHash(),
+                    index + 1 < ranges.size() ? ranges.get(index + 1).firstHash() : HASH_LIMIT))
         .toList();
+  }
+
+  /** Returns the first and last hash of each range of {@code shardId}, in hexadecimal. */
+  public List<String> formatRanges(int shardId) {
+    return listRanges(shardId).stream().map(HashRange::toString).toList();
+  }
+
+  public boolean ownsRange(int shardId, HashRange range) {
+    return listRanges(shardId).stream().anyMatch(owned -> owned.contains(range));
   }
 
   public int getShardCount() {
@@ -130,6 +165,65 @@ public record ShardMap(long version, List<Range> ranges, boolean usesPartitionKe
   }
 
   public boolean hasShard(int shardId) {
-    return ranges.stream().anyMatch(range -> range.shardId() == shardId);
+    return emptyShardIds.contains(shardId)
+        || ranges.stream().anyMatch(range -> range.shardId() == shardId);
+  }
+
+  /** Returns the next version, with a new shard that owns no range. */
+  public ShardMap addShard(int shardId) {
+    if (hasShard(shardId)) {
+      throw new IllegalArgumentException("shardId (%d) exists".formatted(shardId));
+    }
+    return new ShardMap(
+        version + 1,
+        ranges,
+        usesPartitionKeys,
+        Stream.concat(emptyShardIds.stream(), Stream.of(shardId)).toList());
+  }
+
+  /** Returns the next version, without a shard that owns no range. */
+  public ShardMap removeShard(int shardId) {
+    if (!emptyShardIds.contains(shardId)) {
+      throw new IllegalArgumentException(
+          "shardId (%d) owns a range or does not exist".formatted(shardId));
+    }
+    return new ShardMap(
+        version + 1,
+        ranges,
+        usesPartitionKeys,
+        emptyShardIds.stream().filter(id -> id != shardId).toList());
+  }
+
+  /**
+   * Returns the next version, in which {@code shardId} owns {@code range}. Adjacent ranges of one
+   * shard are merged. A shard that loses its last range stays in the map.
+   */
+  public ShardMap reassignRange(HashRange range, int shardId) {
+    if (!hasShard(shardId)) {
+      throw new IllegalArgumentException("shardId (%d) does not exist".formatted(shardId));
+    }
+    TreeMap<Long, Integer> owners = new TreeMap<>();
+    ranges.forEach(next -> owners.put(next.firstHash(), next.shardId()));
+    if (range.endHash() < HASH_LIMIT) {
+      owners.put(range.endHash(), getShardIdOfHash(range.endHash()));
+    }
+    owners.subMap(range.firstHash(), range.endHash()).clear();
+    owners.put(range.firstHash(), shardId);
+    List<Range> merged = new ArrayList<>();
+    owners.forEach(
+        (firstHash, ownerId) -> {
+          if (merged.isEmpty() || merged.getLast().shardId() != ownerId) {
+            merged.add(new Range(firstHash, ownerId));
+          }
+        });
+    return new ShardMap(
+        version + 1,
+        merged,
+        usesPartitionKeys,
+        getShardIds().stream().filter(id -> !owners.containsValue(id)).toList());
+  }
+
+  public ShardMap withVersion(long newVersion) {
+    return new ShardMap(newVersion, ranges, usesPartitionKeys, emptyShardIds);
   }
 }

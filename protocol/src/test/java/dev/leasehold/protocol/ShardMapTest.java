@@ -69,4 +69,24 @@ class ShardMapTest {
           .isInstanceOf(IllegalArgumentException.class);
     }
   }
+
+  @Test
+  void addsFillsEmptiesAndRemovesShard() {
+    ShardMap initial = ShardMap.createUniform(1, true);
+    ShardMap added = initial.addShard(5);
+    assertThat(added.getShardIds()).containsExactly(0, 5);
+    assertThat(added.listRanges(5)).isEmpty();
+
+    ShardMap split =
+        added.reassignRange(new HashRange(10, 20), 5).reassignRange(new HashRange(20, 30), 5);
+    assertThat(split.listRanges(5)).containsExactly(new HashRange(10, 30));
+    assertThat(split.listRanges(0))
+        .containsExactly(new HashRange(0, 10), new HashRange(30, ShardMap.HASH_LIMIT));
+    assertThat(split.ownsRange(5, new HashRange(10, 31))).isFalse();
+    assertThatThrownBy(() -> split.removeShard(5)).hasMessageContaining("owns a range");
+
+    ShardMap emptied = split.reassignRange(new HashRange(10, 30), 0);
+    assertThat(emptied.emptyShardIds()).containsExactly(5);
+    assertThat(emptied.removeShard(5)).isEqualTo(initial.withVersion(6));
+  }
 }

@@ -40,7 +40,7 @@ public record BackupManifest(
               DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES,
               DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
-  @JsonIncludeProperties({"version", "ranges", "usesPartitionKeys"})
+  @JsonIncludeProperties({"version", "ranges", "usesPartitionKeys", "emptyShardIds"})
   private interface ShardMapProperties {}
 
   public record FileSummary(long byteCount, String sha256) {}

@@ -1,5 +1,6 @@
 package dev.leasehold.protocol.shard;
 
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.codec.Tag;
 import java.util.List;
 
@@ -110,4 +111,13 @@ public sealed interface GatewayMessage extends Message {
   /** Leader to gateway: the next encoded {@code ViewMessage} of each of these watches. */
   @Tag(157)
   record ViewUpdate(List<Long> watchIds, byte[] message) implements GatewayMessage {}
+
+  /**
+   * Leader to gateway: it has dropped the link's calls, subscriptions and watches of the objects
+   * that {@code shardMap} assigns to other shards. This follows their last events. Send those
+   * again, by the latest known map, also if that is later than this one. A dropped call may have
+   * begun.
+   */
+  @Tag(190)
+  record WrongShard(ShardMap shardMap) implements GatewayMessage {}
 }

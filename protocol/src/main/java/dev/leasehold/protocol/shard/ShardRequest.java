@@ -1,5 +1,7 @@
 package dev.leasehold.protocol.shard;
 
+import dev.leasehold.protocol.HashRange;
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.codec.Added;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.codec.Tag;
@@ -268,4 +270,50 @@ public sealed interface ShardRequest {
   /** Is answered after the shard has measured its load for one second. */
   @Tag(102)
   record MeasureLoad() implements ShardRequest {}
+
+  /**
+   * Makes the shard adopt {@code shardMap}, unless it has that version or a later one. Answered
+   * with {@link ShardResponse.Done}. Send it to every shard, and only while no move is open.
+   *
+   * <p>It adds and removes shards that own no range. After a loss of log entries, it also ends the
+   * remains of a move: send the highest map of any shard, with the next version.
+   */
+  @Tag(190)
+  record SetShardMap(ShardMap shardMap) implements ShardRequest {}
+
+  /**
+   * Asks the owner of {@code range} to move it. The shard copies the range, and then hands it over
+   * in slices, each of which pauses its objects briefly and raises the map's version. Answered with
+   * {@link ShardResponse.MoveStatus} once the move has begun, or with {@code REFUSED}.
+   *
+   * @param moveId positive, and above that of every earlier move in the cluster
+   * @param mapVersion the version that all shards have
+   */
+  @Tag(191)
+  record MoveRange(long moveId, HashRange range, int destinationShardId, long mapVersion)
+      implements ShardRequest {}
+
+  /** Answered with the {@link ShardResponse.MoveStatus} of the shard's latest move as a source. */
+  @Tag(192)
+  record GetMoveStatus() implements ShardRequest {}
+
+  /**
+   * Ends the move early, or keeps it from beginning. The slices that were handed over stay with the
+   * destination. Answered with {@link ShardResponse.MoveStatus}.
+   */
+  @Tag(193)
+  record AbortMove(long moveId) implements ShardRequest {}
+
+  /**
+   * Keeps the source from beginning another slice of the move, until a request with a higher {@code
+   * requestNumber} resumes it. A suspension is answered with {@link ShardResponse.Done} once all
+   * shards have the same map and hold no message, so that a cut or search can run.
+   */
+  @Tag(194)
+  record SuspendMove(long moveId, long requestNumber, boolean isSuspended)
+      implements ShardRequest {}
+
+  /** Answered with {@link ShardResponse.HashLoad} after a measurement of one second. */
+  @Tag(195)
+  record MeasureHashLoad() implements ShardRequest {}
 }

@@ -1,6 +1,7 @@
 package dev.leasehold.protocol.shard;
 
 import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.codec.Added;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.codec.Tag;
@@ -154,4 +155,48 @@ public sealed interface ShardResponse {
   @Tag(102)
   record Load(long activeObjectCount, long recordsPerSecond, Map<String, Long> largePartitions)
       implements ShardResponse {}
+
+  /**
+   * The request names an object that {@code shardMap} assigns to another shard. Nothing changed.
+   */
+  @Tag(190)
+  record WrongShard(ShardMap shardMap) implements ShardResponse {}
+
+  enum MoveStage {
+    COPYING,
+    HANDING_OVER,
+    /** No further slice moves. The source informs all shards, and deletes the moved rows. */
+    ENDING,
+    /** All shards have the source's map and hold no message. Also the stage before any move. */
+    ENDED
+  }
+
+  /**
+   * The progress or outcome of a move.
+   *
+   * @param moveId 0 if the shard has never been a source
+   * @param shardMap the shard's current map
+   * @param failure why the move ends before all of its range is handed over, or null
+   * @param copiedRowCount objects, call IDs and dead letters; like {@code maxPauseMillis}, it
+   *     covers only the current leader's term
+   * @param maxPauseMillis the longest time from the release of a slice's objects to their
+   *     activation at the destination
+   */
+  @Tag(191)
+  record MoveStatus(
+      long moveId,
+      MoveStage stage,
+      ShardMap shardMap,
+      @Nullable String failure,
+      long copiedRowCount,
+      long maxPauseMillis)
+      implements ShardResponse {}
+
+  /** Element {@code n} of each list covers the hashes from {@code n * BUCKET_WIDTH} on. */
+  @Tag(192)
+  record HashLoad(List<Integer> activeObjectCounts, List<Long> recordsPerSecond)
+      implements ShardResponse {
+    public static final int BUCKET_COUNT = 4096;
+    public static final long BUCKET_WIDTH = ShardMap.HASH_LIMIT / BUCKET_COUNT;
+  }
 }

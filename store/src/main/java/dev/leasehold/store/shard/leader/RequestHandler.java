@@ -148,6 +148,14 @@ final class RequestHandler {
           callback.accept(
               new ShardResponse.Failure(
                   ErrorCode.REFUSED, "Shard " + term.shardId + " is not being upgraded"));
+      case ShardRequest.SetShardMap _,
+          ShardRequest.MoveRange _,
+          ShardRequest.GetMoveStatus _,
+          ShardRequest.AbortMove _,
+          ShardRequest.SuspendMove _,
+          ShardRequest.MeasureHashLoad _ ->
+          callback.accept(
+              new ShardResponse.Failure(ErrorCode.REFUSED, "Range moves are not implemented"));
       case ShardRequest.ReleaseCut release -> callback.accept(cuts.releaseCut(release.cutId()));
     }
   }
