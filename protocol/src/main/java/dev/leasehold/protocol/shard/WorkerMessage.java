@@ -55,7 +55,9 @@ public sealed interface WorkerMessage extends Message {
     /** The owner's lease is likely to expire. */
     FAILOVER,
     /** The object has no owner, and its acquisition is being committed. */
-    ACQUISITION
+    ACQUISITION,
+    /** The owner keeps running, and further {@link Prepare} messages follow its log. */
+    STANDBY
   }
 
   /**
@@ -175,13 +177,19 @@ public sealed interface WorkerMessage extends Message {
   @Tag(50)
   record Prepare(List<LogPosition> logs, Purpose purpose) implements WorkerMessage {}
 
-  /** Executor to leader: answers a {@link Prepare} of a {@link Purpose#MOVE}. */
+  /**
+   * Executor to leader: answers a {@link Prepare} of a {@link Purpose#MOVE}, or declines a standby.
+   */
   @Tag(140)
   record Prepared(List<String> readyIds, List<String> declinedIds) implements WorkerMessage {}
 
   /** Leader to executor: end these leases, with a record that has {@link ObjectFlags#RELEASE}. */
   @Tag(141)
   record Release(List<Lease> leases) implements WorkerMessage {}
+
+  /** Leader to executor: a large failover needs the capacity that ticks and timers would take. */
+  @Tag(255)
+  record YieldTicks() implements WorkerMessage {}
 
   /** Leader to executor: discard the activation if it has this epoch. */
   @Tag(19)

@@ -26,6 +26,11 @@ final class SimulatedWorker extends SimulatedApiNode {
   boolean isDraining;
 
   WorkerMemory.HeapProbe heapProbe = (_, _) -> false;
+  final WorkerMemory memory =
+      new WorkerMemory(
+          HEAP_BYTES,
+          () -> HEAP_BYTES,
+          (recentBytes, addedBytes) -> heapProbe.isNearlyFull(recentBytes, addedBytes));
 
   /** The worker gets the sources of a release only once this has completed. */
   CompletableFuture<?> releaseFetchDelay = CompletableFuture.completedFuture(true);
@@ -58,10 +63,7 @@ final class SimulatedWorker extends SimulatedApiNode {
                 task -> process.schedule(random.nextLong(10 * Scheduler.MILLISECOND), task),
                 metrics,
                 scriptLog,
-                new WorkerMemory(
-                    HEAP_BYTES,
-                    () -> HEAP_BYTES,
-                    (recentBytes, addedBytes) -> heapProbe.isNearlyFull(recentBytes, addedBytes)),
+                memory,
                 limits));
     membership = new CellMembership(renewer, links, executor::serveShards);
     startGateway();

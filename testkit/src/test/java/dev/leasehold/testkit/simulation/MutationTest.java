@@ -378,7 +378,7 @@ class MutationTest {
         "preparesIdleObjectsButGrantsThemOnlyForACall",
         "bytes after the calls",
         SHARD + "leader/Failovers.java",
-        Map.of("/* includesIdle= */ true", "false"));
+        Map.of("remaining.addAll(idle);", ""));
   }
 
   @Test
@@ -408,7 +408,7 @@ class MutationTest {
         "skipsFollowerThatIsBehind",
         "failover within 500 ms",
         "store/src/main/java/dev/leasehold/store/shard/LogServer.java",
-        Map.of("if (isCurrent)", "if (true)"));
+        Map.of("if (!isReached)", "if (false)"));
   }
 
   @Test

@@ -6,6 +6,7 @@ import dev.leasehold.script.ScriptInstance;
 import dev.leasehold.script.SuspendedHandler;
 import java.util.ArrayDeque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -78,6 +79,13 @@ final class CopyPreparer {
     task.callback().run();
     backgroundTaskCount--;
     startNextTask();
+  }
+
+  /** Keeps the releases in which the handlers of {@code log} were replayed from being unloaded. */
+  void retainReleases(@Nullable ObjectLog log) {
+    if (log != null) {
+      log.getScript().listHandlers().forEach(handler -> releases.retainRelease(handler.release()));
+    }
   }
 
   /** Returns whether {@link #continueReplay} has work. Only an activation records a replay. */

@@ -42,6 +42,9 @@ final class LogLoader implements LogFetcher.Receiver {
   /** After this time a load waits for no other, and is declined if the heap has no room. */
   private static final long RESERVATION_TIMEOUT_NANOS = 5_000_000_000L;
 
+  /** An estimate for a log that has not been decoded. */
+  private static final int HEAP_BYTES_PER_LOG_BYTE = 4;
+
   private final ExecutorContext context;
   private final TurnClock clock;
   private final Scheduler scheduler;
@@ -113,7 +116,7 @@ final class LogLoader implements LogFetcher.Receiver {
 
     /** Returns whether no record is expected to follow those of the copy. */
     boolean isFinal() {
-      return (grant != null || purpose != Purpose.MOVE) && isCurrent();
+      return (grant != null || !isOwnerRunning(purpose)) && isCurrent();
     }
   }
 
@@ -148,9 +151,16 @@ final class LogLoader implements LogFetcher.Receiver {
 
   void acceptPrepare(WorkerMessage.Prepare prepare) {
     boolean isMove = prepare.purpose() == Purpose.MOVE;
-    boolean acceptsObjects = memory.acceptsObjects();
     for (LogPosition position : prepare.logs()) {
       Load load = loads.get(position.objectId());
+      boolean acceptsObjects = memory.acceptsObjects();
+      if (prepare.purpose() == Purpose.STANDBY && !hasRoomForStandby(position, load)) {
+        if (load != null && load.activation == null) {
+          removeLoad(load);
+        }
+        load = null;
+        acceptsObjects = false;
+      }
       if (load == null
           && acceptsObjects
           && context.memory().tryReserveLoad(position.logLength(), /* mayExceedBudget= */ false)) {
@@ -166,13 +176,22 @@ final class LogLoader implements LogFetcher.Receiver {
             load,
             isMove ? WorkerMessage.PREPARATION_TIMEOUT_NANOS : WorkerMessage.COPY_RETENTION_NANOS);
         continueLoad(load);
-      } else if (isMove) {
+      } else if (isOwnerRunning(prepare.purpose())) {
         declinedIds.add(position.objectId());
         scheduler.requestSlice();
       }
     }
     fetcher.sendRequests();
     markFailoverStep(prepare.purpose(), FailoverStep.LOG_REQUESTED);
+  }
+
+  private static boolean isOwnerRunning(Purpose purpose) {
+    return purpose == Purpose.MOVE || purpose == Purpose.STANDBY;
+  }
+
+  /** A standby gives way before it could keep an object from growing. */
+  private boolean hasRoomForStandby(LogPosition position, @Nullable Load load) {
+    return memory.hasSpareBytes(load == null ? HEAP_BYTES_PER_LOG_BYTE * position.logLength() : 0);
   }
 
   void acceptGrant(WorkerMessage.Grant grant, Function<ObjectHeader, Activation> activate) {
@@ -305,6 +324,10 @@ final class LogLoader implements LogFetcher.Receiver {
       requestPart(load, createRequest(load, 0));
     } else if (needsPreparation(load)) {
       queuePreparation(load);
+    } else if (load.purpose == Purpose.STANDBY) {
+      // It may be kept for hours, in which other loads need the reservation.
+      releaseReservation(load);
+      preparer.retainReleases(load.copy.findDecodedLog());
     } else if (load.purpose != Purpose.MOVE) {
       markFailoverStep(load.purpose, FailoverStep.COPY_PREPARED);
     } else if (load.needsAnotherRead()) {
@@ -456,7 +479,7 @@ final class LogLoader implements LogFetcher.Receiver {
         declineLoad(load);
         return;
       } else if (progress == CopyPreparer.Progress.FINISHED
-          && load.purpose == Purpose.MOVE
+          && isOwnerRunning(load.purpose)
           && log.getScript().hasStoppedHandler()) {
         // The owner can still finish a handler whose replay has diverged.
         declineLoad(load);
@@ -498,7 +521,7 @@ final class LogLoader implements LogFetcher.Receiver {
   }
 
   private void declineLoad(Load load) {
-    if (load.purpose == Purpose.MOVE) {
+    if (isOwnerRunning(load.purpose)) {
       declinedIds.add(load.objectId);
       scheduler.requestSlice();
     }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * already saved, so a refusal would lose data. Each bounds its own size.
  */
 final class MemoryBudget {
+  private static final int SPARE_PERCENT = 25;
   private static final int LARGE_OBJECT_PERCENT = 35;
   private static final int ALL_OBJECTS_PERCENT = 50;
   private static final int NO_GRANTS_PERCENT = 70;
@@ -138,6 +139,12 @@ final class MemoryBudget {
 
   long getWorkerHeapBytes() {
     return worker.getHeapBytes();
+  }
+
+  /** Returns whether {@code addedBytes} leave the heap well below the first limit. */
+  boolean hasSpareBytes(long addedBytes) {
+    publishIfDue();
+    return workerBytes + addedBytes <= SPARE_PERCENT * percentBytes;
   }
 
   boolean acceptsObjects() {

@@ -39,6 +39,11 @@ final class TickCredit {
     return uncommittedCount >= window;
   }
 
+  /** Leaves the next commits to a failover's work. The window grows back in about 20 of them. */
+  void restartWindow() {
+    window = MIN_WINDOW;
+  }
+
   void addRecord(TurnInput input) {
     if (input instanceof TurnInput.Tick || input instanceof TurnInput.None) {
       openCount++;

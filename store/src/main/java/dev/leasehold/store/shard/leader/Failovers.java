@@ -2,7 +2,9 @@ package dev.leasehold.store.shard.leader;
 
 import dev.leasehold.protocol.shard.WorkerMessage;
 import dev.leasehold.store.shard.state.Command;
+import dev.leasehold.store.shard.state.PreparedCommand;
 import dev.leasehold.store.shard.state.Registration;
+import dev.leasehold.store.shard.state.ShardState;
 import dev.leasehold.store.shard.state.StoredObject;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -11,43 +13,51 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Begins {@link Handoffs} for all objects of a suspect registration while its lease runs out, and
- * proposes their acquisitions together with its expiry. A wrong suspicion costs only the copies.
+ * Has the successors of a suspect registration prepare copies while its lease runs out, and encodes
+ * the {@link Command.Failover} that passes the objects to them. A wrong suspicion costs only the
+ * copies.
  */
 final class Failovers {
-  private static final int OBJECTS_PER_STEP = 256;
+  /** About a millisecond of the sequencer, and enough for one request for logs per successor. */
+  private static final int OBJECTS_PER_STEP = 2_048;
+
+  /** Bounds the size of the command. Further objects are acquired as the idle ones are. */
+  private static final int MAX_OBJECTS_PER_COMMAND = 65_536;
 
   /** From an expiry until the successors have run the waiting inputs. */
   private static final long RECOVERY_NANOS = 1_000_000_000L;
 
   private final LeaderTerm term;
+  private final ShardState state;
   private final Proposer proposer;
   private final ResentBatchGate batches;
   private final ObjectQueues queues;
+  private final AttachedSessions attached;
   private final ExecutorSelector selector;
   private final Handoffs handoffs;
   private final Placement placement;
-
-  /** For each suspect, the objects that have no successor yet, the most urgent first. */
-  private final Map<Registration, ArrayDeque<StoredObject>> remainingObjects =
-      new LinkedHashMap<>();
-
+  private final Map<Registration, Plan> plans = new LinkedHashMap<>();
   private long recoveryEndNanos;
 
   Failovers(
       LeaderTerm term,
+      ShardState state,
       Proposer proposer,
       ResentBatchGate batches,
       ObjectQueues queues,
+      AttachedSessions attached,
       ExecutorSelector selector,
       Handoffs handoffs,
       Placement placement) {
     this.term = term;
+    this.state = state;
     this.proposer = proposer;
     this.batches = batches;
     this.queues = queues;
+    this.attached = attached;
     this.selector = selector;
     this.handoffs = handoffs;
     this.placement = placement;
@@ -56,22 +66,23 @@ final class Failovers {
 
   /** Begins the failover of each new one of {@code suspects}, and cancels all other failovers. */
   void setSuspects(List<Registration> suspects) {
-    Set<Registration> recovered = new LinkedHashSet<>(remainingObjects.keySet());
+    Set<Registration> recovered = new LinkedHashSet<>(plans.keySet());
     for (Registration suspect : suspects) {
       if (!recovered.remove(suspect) && !suspect.objects.isEmpty()) {
-        ArrayDeque<StoredObject> remaining = new ArrayDeque<>();
-        remainingObjects.put(suspect, remaining);
+        Plan plan = new Plan(suspect);
+        plans.put(suspect, plan);
         term.markFailoverStep(FailoverStep.SUSPECTED);
+        yieldTicks(suspect.objects.size());
         if (batches.hasUncommittedBatch(suspect)) {
           // It would outdate the copies of the busiest objects.
-          proposer.propose(new Command.Barrier(), _ -> chooseSuccessors(suspect, remaining));
+          proposer.propose(new Command.Barrier(), _ -> term.runSteps(plan::runStep));
         } else {
-          chooseSuccessors(suspect, remaining);
+          term.runSteps(plan::runStep);
         }
       }
     }
     for (Registration registration : recovered) {
-      remainingObjects.remove(registration);
+      plans.remove(registration);
       handoffs.cancelFailover(registration);
     }
   }
@@ -81,81 +92,191 @@ final class Failovers {
    * the same commit. {@link Placement} finds owners for the objects without a successor afterwards.
    */
   void expireRegistration(Registration registration) {
-    term.markFailoverStep(FailoverStep.EXPIRY_PROPOSED);
-    ArrayDeque<StoredObject> remaining = remainingObjects.get(registration);
-    if (remaining != null) {
-      remaining.clear();
-    }
-    proposer.propose(
-        new Command.Expire(registration.id),
-        _ -> term.markFailoverStep(FailoverStep.EXPIRY_APPLIED));
-    placement.acquireAfterExpiry(orderByUrgency(registration, /* includesIdle= */ false));
+    plans.computeIfAbsent(registration, Plan::new).proposeExpiry();
   }
 
   void removeRegistration(Registration registration) {
-    remainingObjects.remove(registration);
+    plans.remove(registration);
     recoveryEndNanos = term.loop.getNanoTime() + RECOVERY_NANOS;
   }
 
   /** Returns whether executors are preparing copies, or catching up with their objects' work. */
   boolean isInProgress() {
-    return !remainingObjects.isEmpty() || term.loop.getNanoTime() - recoveryEndNanos < 0;
+    return !plans.isEmpty() || term.loop.getNanoTime() - recoveryEndNanos < 0;
   }
 
-  /**
-   * Lists large and busy objects, then those with an input, those with other work, and idle ones.
-   */
-  private List<StoredObject> orderByUrgency(Registration suspect, boolean includesIdle) {
-    List<StoredObject> heavy = new ArrayList<>();
-    List<StoredObject> withInput = new ArrayList<>();
-    List<StoredObject> others = new ArrayList<>();
-    List<StoredObject> idle = new ArrayList<>();
-    for (StoredObject object : suspect.objects) {
-      boolean hasInput = queues.table.hasInput(object.getHandle());
-      if (hasInput || object.hasPendingWork()) {
-        (selector.needsIdleExecutor(object) ? heavy : hasInput ? withInput : others).add(object);
-      } else if (includesIdle) {
-        idle.add(object);
-      }
+  /** Ticks can wait, and the calls to {@code objectCount} failed objects cannot. */
+  private void yieldTicks(int objectCount) {
+    if (objectCount >= OBJECTS_PER_STEP) {
+      attached.listSessions().forEach(session -> session.send(new WorkerMessage.YieldTicks()));
     }
-    heavy.addAll(withInput);
-    heavy.addAll(others);
-    heavy.addAll(idle);
-    return heavy;
   }
 
-  @SuppressWarnings("ReferenceEquality") // The queue identifies one suspicion.
-  private void chooseSuccessors(Registration suspect, ArrayDeque<StoredObject> remaining) {
-    // An idle object was used recently, so it may well have a call by the expiry.
-    remaining.addAll(orderByUrgency(suspect, /* includesIdle= */ true));
-    term.runSteps(() -> remainingObjects.get(suspect) == remaining && runStep(suspect, remaining));
+  private boolean hasWork(StoredObject object) {
+    return queues.table.hasInput(object.getHandle()) || object.hasPendingWork();
   }
 
-  /** Returns whether objects remain for which an executor may be found. */
-  private boolean runStep(Registration suspect, ArrayDeque<StoredObject> remaining) {
-    Map<WorkerSession, List<StoredObject>> groups = new LinkedHashMap<>();
-    ExecutorSelector.Selection selection = selector.beginFailoverSelection(remaining.size());
-    for (int count = 0; count < OBJECTS_PER_STEP && !remaining.isEmpty(); count++) {
-      StoredObject object = remaining.removeFirst();
-      // A released object may have been evicted, and then this instance is outdated.
-      if (!suspect.equals(object.getOwner())
-          || handoffs.hasDestination(object)
-          || queues.table.getPlacementState(object.getHandle()) != PlacementState.NONE) {
-        continue;
+  /** The failover of one suspect. */
+  private final class Plan {
+    private final Registration suspect;
+
+    /** The objects that have no successor yet, the most urgent first. */
+    private final ArrayDeque<StoredObject> remaining = new ArrayDeque<>();
+
+    /** The objects of the command, by successor. */
+    private final Map<WorkerSession, List<StoredObject>> transfers = new LinkedHashMap<>();
+
+    /** The objects with one of the {@link Handoffs}. They get an owner only if they have work. */
+    private final List<StoredObject> deferred = new ArrayList<>();
+
+    private int transferCount;
+    private boolean isListed;
+    private boolean isProposed;
+
+    /** The command for {@link #transfers}, once a background thread has prepared it. */
+    private @Nullable PreparedCommand prepared;
+
+    Plan(Registration suspect) {
+      this.suspect = suspect;
+    }
+
+    /** Returns whether objects remain. */
+    boolean runStep() {
+      if (isProposed || !equals(plans.get(suspect))) {
+        return false;
       }
-      WorkerSession session = selection.selectSession(object);
+      listObjects();
+      chooseSuccessors();
+      if (remaining.isEmpty()) {
+        Map<WorkerSession, List<StoredObject>> copied = new LinkedHashMap<>();
+        transfers.forEach((session, objects) -> copied.put(session, List.copyOf(objects)));
+        term.runInBackground(() -> prepareCommand(copied), command -> prepared = command);
+      }
+      return !remaining.isEmpty();
+    }
+
+    /** Completes the plan at once: the placement of unowned objects is many times slower. */
+    void proposeExpiry() {
+      isProposed = true;
+      listObjects();
+      remaining.removeIf(object -> !isOwned(object) || !hasWork(object));
+      for (var entries = transfers.entrySet().iterator(); entries.hasNext(); ) {
+        var entry = entries.next();
+        if (!entry.getKey().isAvailable()) {
+          transferCount -= entry.getValue().size();
+          remaining.addAll(entry.getValue());
+          entries.remove();
+          prepared = null;
+        }
+      }
+      while (!remaining.isEmpty()) {
+        chooseSuccessors();
+      }
+      term.markFailoverStep(FailoverStep.EXPIRY_PROPOSED);
+      proposer.propose(prepared != null ? prepared : prepareCommand(transfers), _ -> sendGrants());
+      deferred.removeIf(object -> !isOwned(object) || !hasWork(object));
+      placement.acquireAfterExpiry(deferred);
+    }
+
+    /** Queues large and busy objects, then those with an input, with other work, and idle ones. */
+    private void listObjects() {
+      if (isListed) {
+        return;
+      }
+      isListed = true;
+      List<StoredObject> withInput = new ArrayList<>();
+      List<StoredObject> others = new ArrayList<>();
+      // An idle object was used recently, so it may well have a call by the expiry.
+      List<StoredObject> idle = new ArrayList<>();
+      for (StoredObject object : suspect.objects) {
+        if (!hasWork(object)) {
+          idle.add(object);
+        } else if (selector.needsIdleExecutor(object)) {
+          remaining.add(object);
+        } else {
+          (queues.table.hasInput(object.getHandle()) ? withInput : others).add(object);
+        }
+      }
+      remaining.addAll(withInput);
+      remaining.addAll(others);
+      remaining.addAll(idle);
+    }
+
+    /** A released object may have been evicted, and then this instance is outdated. */
+    private boolean isOwned(StoredObject object) {
+      return suspect.equals(object.getOwner());
+    }
+
+    private void chooseSuccessors() {
+      Map<WorkerSession, List<StoredObject>> groups = new LinkedHashMap<>();
+      for (int count = 0; count < OBJECTS_PER_STEP && !remaining.isEmpty(); count++) {
+        StoredObject object = remaining.removeFirst();
+        WorkerSession session = isOwned(object) ? chooseSuccessor(object) : null;
+        if (session != null) {
+          groups.computeIfAbsent(session, _ -> new ArrayList<>()).add(object);
+        }
+      }
+      groups.forEach(
+          (session, objects) -> {
+            Handoffs.sendPrepare(session, objects, WorkerMessage.Purpose.FAILOVER);
+            term.markFailoverStep(FailoverStep.SUCCESSOR_CHOSEN);
+          });
+    }
+
+    /** Returns the executor that must prepare a copy of {@code object}, if any. */
+    private @Nullable WorkerSession chooseSuccessor(StoredObject object) {
+      if (queues.table.getPlacementState(object.getHandle()) != PlacementState.NONE) {
+        return null;
+      }
+      if (handoffs.hasDestination(object)) {
+        deferred.add(object);
+        return null;
+      }
+      WorkerSession session =
+          selector.needsIdleExecutor(object)
+              ? selector.reserveSuccessor(object)
+              : selector.findSuccessor(object);
       if (session == null) {
-        remaining.clear();
-        break;
+        return null;
       }
-      handoffs.beginFailover(object, suspect, session);
-      groups.computeIfAbsent(session, _ -> new ArrayList<>()).add(object);
+      // An import may have to withhold an owner, which only the placement decides.
+      if (hasWork(object)
+          && transferCount < MAX_OBJECTS_PER_COMMAND
+          && state.importPhases.isEmpty()) {
+        transfers.computeIfAbsent(session, _ -> new ArrayList<>()).add(object);
+        transferCount++;
+      } else {
+        handoffs.beginFailover(object, suspect, session);
+        deferred.add(object);
+      }
+      return session;
     }
-    groups.forEach(
-        (session, objects) -> {
-          Handoffs.sendPrepare(session, objects, WorkerMessage.Purpose.FAILOVER);
-          term.markFailoverStep(FailoverStep.SUCCESSOR_CHOSEN);
-        });
-    return !remaining.isEmpty();
+
+    /** Callable from any thread. */
+    private PreparedCommand prepareCommand(Map<WorkerSession, List<StoredObject>> bySuccessor) {
+      List<Command.Acquire> acquisitions = new ArrayList<>();
+      bySuccessor.forEach(
+          (session, objects) ->
+              acquisitions.add(
+                  new Command.Acquire(
+                      session.registration.id,
+                      objects.stream().map(object -> object.id).toList())));
+      return state.prepareCommand(new Command.Failover(suspect.id, acquisitions), term.shardId);
+    }
+
+    /** Runs after the command, which has skipped the objects whose leases had ended otherwise. */
+    private void sendGrants() {
+      term.markFailoverStep(FailoverStep.EXPIRY_APPLIED);
+      yieldTicks(transferCount);
+      transfers.forEach(
+          (session, objects) -> {
+            objects.removeIf(
+                object ->
+                    !session.registration.equals(object.getOwner())
+                        || session.equals(queues.findSession(object)));
+            placement.sendGrants(session, objects);
+            term.markFailoverStep(FailoverStep.GRANT_SENT);
+          });
+    }
   }
 }

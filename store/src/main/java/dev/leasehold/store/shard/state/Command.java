@@ -38,6 +38,13 @@ public sealed interface Command {
   @Tag(3)
   record Acquire(long registrationId, List<String> objectIds) implements Command {}
 
+  /**
+   * As {@link Expire} followed by {@code acquisitions}, but these take only the objects of the
+   * expired registration, which therefore are never unowned.
+   */
+  @Tag(255)
+  record Failover(long registrationId, List<Acquire> acquisitions) implements Command {}
+
   @Tag(4)
   record Revoke(String objectId, long epoch) implements Command {}
 

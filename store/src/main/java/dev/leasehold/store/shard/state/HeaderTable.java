@@ -259,7 +259,7 @@ public final class HeaderTable {
     return getCold(handle, CURRENT_SEGMENT) + Integer.signum(getHalf(handle, SEGMENT_LENGTH));
   }
 
-  long getLogLength(int handle) {
+  public long getLogLength(int handle) {
     return getCold(handle, LENGTH_BEFORE_SEGMENT) + getHalf(handle, SEGMENT_LENGTH);
   }
 
@@ -327,9 +327,11 @@ public final class HeaderTable {
   }
 
   /** Interprets the result of {@link #captureRows}. It overwrites this table's first header. */
-  ObjectChange readChange(LongBuffer source, String objectId, @Nullable Quarantine quarantine) {
+  ObjectChange readChange(
+      LongBuffer source, int handle, String objectId, @Nullable Quarantine quarantine) {
     source.get(hot, getHotIndex(0), HOT_WORD_COUNT).get(cold, 0, COLD_WORD_COUNT);
     return new ObjectChange(
+        handle,
         objectId,
         new StoredObject.Row(
             toHeader(0, objectId, quarantine),

@@ -76,6 +76,30 @@ class CommandApplierTest {
   }
 
   @Test
+  void failoverTransfersOnlyTheObjectsOfTheExpiredRegistration() {
+    Lease room = shard.acquireLease(ROOM);
+    String unlisted = ReplicaPair.findObjectId("door", 0);
+    String unowned = ReplicaPair.findObjectId("item", 0);
+    shard.applyCommand(new Command.Acquire(orc.registrationId(), List.of(unlisted)));
+    shard.applyCommand(new Command.Register("successor"));
+    long successorId = shard.state.lastRegistrationId;
+
+    shard.applyCommand(
+        new Command.Failover(
+            orc.registrationId(),
+            List.of(
+                new Command.Acquire(successorId + 1, List.of(unlisted)),
+                new Command.Acquire(successorId, List.of(ROOM, unowned, ORC)))));
+
+    assertThat(shard.isCurrent(room)).isTrue();
+    assertThat(shard.getObject(unlisted).owner).isNull();
+    assertThat(shard.getObject(unowned).owner).isNull();
+    assertThat(shard.getObject(ORC).toHeader().failureCount()).isOne();
+    assertRejected(orc, TurnInput.NONE);
+    assertAccepted(new Lease(ORC, successorId, orc.epoch() + 1), TurnInput.NONE);
+  }
+
+  @Test
   void rejectsRecordsAfterReleaseAndAfterQuarantine() {
     int flags = ObjectFlags.EXISTS | ObjectFlags.RELEASE;
     shard.applyCommand(shard.createBatch(orc, createRecord(orc, 2, 1, TurnInput.NONE, flags)));

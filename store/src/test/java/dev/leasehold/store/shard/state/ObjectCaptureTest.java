@@ -55,6 +55,57 @@ class ObjectCaptureTest {
     }
   }
 
+  @Test
+  void cachedLogsEqualTheStoredOnes(@TempDir Path directory) throws IOException {
+    try (TestStorage storage = new TestStorage(directory)) {
+      state =
+          new ShardState(
+              storage.createView(), ShardMap.createUniform(ReplicaPair.SHARD_COUNT, false), 0);
+      applyCommand(new Command.Register("worker"));
+      ArrayDeque<Checkpoint> written = new ArrayDeque<>();
+      ArrayDeque<StorageView> views = new ArrayDeque<>();
+      for (int round = 0; round < 12; round++) {
+        // The first segments are saved before there is a cache.
+        state.objects.savedLogs.setMaxBytes(round < 3 ? 0 : 1 << 30);
+        changeObjects(round == 3 ? 20_000 : 1_000);
+        written.add(state.captureCheckpoint(0));
+        changeObjects(200);
+        storage.writeCheckpoint(written.getLast());
+        views.add(storage.createView());
+        countUncachedLogs();
+        while (written.size() > (round < 4 ? 0 : round % 3)) {
+          written.remove().complete(views.remove());
+          countUncachedLogs();
+        }
+      }
+      while (!written.isEmpty()) {
+        written.remove().complete(views.remove());
+      }
+      // The second checkpoint has few of the objects.
+      for (int drawCount : List.of(40_000, 100)) {
+        changeObjects(drawCount);
+        Checkpoint checkpoint = state.captureCheckpoint(0);
+        storage.writeCheckpoint(checkpoint);
+        checkpoint.complete(storage.createView());
+        assertThat(countUncachedLogs()).isZero();
+      }
+      state.objects.getView().close();
+    }
+  }
+
+  /** Also compares each owned object's cached log with the one in storage. */
+  private int countUncachedLogs() {
+    int count = 0;
+    for (StoredObject object : state.registrations.get(1L).objects) {
+      ObjectLogs.PartialImage image = state.objects.readPartialImage(object, 0);
+      ObjectLogs.PartialImage completed = state.objects.savedLogs.completeImage(object, image);
+      assertThat(completed.readImage(state.objects.getView()).log())
+          .containsExactlyElementsOf(image.readImage(state.objects.getView()).log());
+      count += completed.storedLength() > 0 ? 1 : 0;
+    }
+    return count;
+  }
+
   private void completeCapture(TestStorage storage, Capture capture) throws IOException {
     storage.writeCheckpoint(capture.checkpoint());
     StorageView view = storage.createView();
