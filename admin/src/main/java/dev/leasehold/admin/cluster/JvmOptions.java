@@ -104,12 +104,12 @@ public record JvmOptions(int coreCount, long memoryMebibytes) {
     return options;
   }
 
-  /** As {@link #select}. Gateways share a twentieth of the memory and a quarter of the cores. */
+  /** As {@link #select}. Gateways share a twentieth of the memory and half of the cores. */
   List<String> selectForGateway(int gatewayCount, int otherNodeCount, List<String> overrides) {
     List<String> options = new ArrayList<>();
     options.add(formatFileOption("node.options"));
     options.add(formatFileOption("common.options"));
-    options.add("-XX:ActiveProcessorCount=" + Math.max(2, coreCount / 4 / gatewayCount));
+    options.add("-XX:ActiveProcessorCount=" + Math.max(2, coreCount / 2 / gatewayCount));
     options.add("-Xmx" + Math.clamp(memoryMebibytes / 20 / gatewayCount, 256, 4096) + "m");
     if (overrides.stream().noneMatch(JvmOptions::selectsCollector)) {
       options.add("-XX:+UseG1GC");

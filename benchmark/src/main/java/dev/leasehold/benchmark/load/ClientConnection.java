@@ -128,24 +128,38 @@ final class ClientConnection {
     }
   }
 
-  void onConnected() {
+  void onConnected(int socketId) {
+    if (!link.isCurrentSocket(socketId)) {
+      if (!link.adoptAlternative()) {
+        return;
+      }
+      failPendingAttempts();
+    }
     link.onConnected();
     connectedNanos = environment.getTimeNanos();
     List.copyOf(openCalls).forEach(this::sendAttempt);
   }
 
-  void onClosed() {
+  void onClosed(int socketId) {
+    if (link.isCurrentSocket(socketId)) {
+      failPendingAttempts();
+      link.onClosed();
+    } else {
+      link.onOtherSocketClosed();
+    }
+  }
+
+  private void failPendingAttempts() {
     for (Call call : callsByRequestId.values()) {
       call.pendingAttemptCount = 0;
       call.mayHaveRun = true;
       call.arrival.statistics().countOutcome(LoadGenerator.RETRY_PREFIX + "connection_closed");
     }
     callsByRequestId.clear();
-    link.onClosed();
   }
 
-  void onMessage(JsonNode message) {
-    if (link.handleMessage(message)) {
+  void onMessage(int socketId, JsonNode message) {
+    if (!link.isCurrentSocket(socketId) || link.handleMessage(message)) {
       return;
     }
     Call call = callsByRequestId.remove(message.path("id").longValue());

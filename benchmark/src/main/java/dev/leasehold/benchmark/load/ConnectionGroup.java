@@ -174,15 +174,15 @@ final class ConnectionGroup implements SocketPool.Listener {
   }
 
   @Override
-  public void onConnected(int index) {
-    connections.get(index).onConnected();
+  public void onConnected(int socketId) {
+    getConnection(socketId).onConnected(socketId);
   }
 
   @Override
-  public void onMessage(int index, ByteBuf message) {
+  public void onMessage(int socketId, ByteBuf message) {
     byte[] json = ByteBufUtil.getBytes(message);
     try {
-      connections.get(index).onMessage(JSON.readTree(json));
+      getConnection(socketId).onMessage(socketId, JSON.readTree(json));
     } catch (IOException | RuntimeException e) {
       environment
           .violations()
@@ -191,7 +191,11 @@ final class ConnectionGroup implements SocketPool.Listener {
   }
 
   @Override
-  public void onClosed(int index) {
-    connections.get(index).onClosed();
+  public void onClosed(int socketId) {
+    getConnection(socketId).onClosed(socketId);
+  }
+
+  private ClientConnection getConnection(int socketId) {
+    return connections.get(GatewayLink.toClientIndex(socketId));
   }
 }

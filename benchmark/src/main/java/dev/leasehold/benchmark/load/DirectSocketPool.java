@@ -3,6 +3,7 @@ package dev.leasehold.benchmark.load;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
@@ -48,7 +49,7 @@ final class DirectSocketPool implements SocketPool {
   }
 
   @Override
-  public void connect(int index, URI gatewayUrl, String token) {
+  public void connect(int socketId, URI gatewayUrl, String token) {
     var config =
         WebSocketClientProtocolConfig.newBuilder()
             .webSocketUri("ws://" + gatewayUrl.getAuthority() + "/v1/ws")
@@ -80,21 +81,28 @@ final class DirectSocketPool implements SocketPool {
                             new HttpClientCodec(),
                             new HttpObjectAggregator(MAX_MESSAGE_BYTES),
                             new WebSocketClientProtocolHandler(config),
-                            new FrameHandler(index));
+                            new FrameHandler(socketId));
                   }
                 })
             .connect(gatewayUrl.getHost(), gatewayUrl.getPort());
-    connection.addListener(
-        result -> {
-          if (!result.isSuccess()) {
-            listener.onClosed(index);
-          }
-        });
+    Channel channel = connection.channel();
+    channels.put(socketId, channel);
+    connection.addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+    // Deferred, because a close can complete within a call of the listener.
+    channel
+        .closeFuture()
+        .addListener(
+            _ ->
+                loop.execute(
+                    () -> {
+                      channels.remove(socketId);
+                      listener.onClosed(socketId);
+                    }));
   }
 
   @Override
-  public void send(int index, ByteBuf message) {
-    Channel channel = channels.get(index);
+  public void send(int socketId, ByteBuf message) {
+    Channel channel = channels.get(socketId);
     if (channel == null) {
       message.release();
     } else {
@@ -103,8 +111,8 @@ final class DirectSocketPool implements SocketPool {
   }
 
   @Override
-  public void disconnect(int index) {
-    Channel channel = channels.get(index);
+  public void disconnect(int socketId) {
+    Channel channel = channels.get(socketId);
     if (channel != null) {
       channel.close();
     }
@@ -116,34 +124,27 @@ final class DirectSocketPool implements SocketPool {
   }
 
   private final class FrameHandler extends SimpleChannelInboundHandler<TextWebSocketFrame> {
-    private final int index;
+    private final int socketId;
 
-    FrameHandler(int index) {
-      this.index = index;
+    FrameHandler(int socketId) {
+      this.socketId = socketId;
     }
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
       if (event == ClientHandshakeStateEvent.HANDSHAKE_COMPLETE) {
-        channels.put(index, context.channel());
-        listener.onConnected(index);
+        listener.onConnected(socketId);
       }
     }
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, TextWebSocketFrame frame) {
-      listener.onMessage(index, frame.content());
-    }
-
-    @Override
-    public void channelInactive(ChannelHandlerContext context) {
-      channels.remove(index);
-      listener.onClosed(index);
+      listener.onMessage(socketId, frame.content());
     }
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      LOGGER.debug("Connection {} failed", index, cause);
+      LOGGER.debug("Connection {} failed", socketId, cause);
       context.close();
     }
   }

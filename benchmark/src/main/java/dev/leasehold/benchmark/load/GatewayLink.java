@@ -8,7 +8,12 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps one client connected to a gateway that answers, and subscribed to its objects. */
+/**
+ * Keeps one client connected to a gateway that answers, and subscribed to its objects.
+ *
+ * <p>As in the client libraries, a silent gateway is left only if a connection to an alternative is
+ * complete before its next message. The two sockets are {@code index} and {@code ~index}.
+ */
 final class GatewayLink {
   /** The interval of {@link #checkLiveness} while the generator itself keeps up. */
   static final long LIVENESS_INTERVAL_MILLIS = 100;
@@ -28,15 +33,24 @@ final class GatewayLink {
     CLOSING
   }
 
+  private enum AlternativeState {
+    NONE,
+    QUEUED,
+    HANDSHAKING,
+    CLOSING
+  }
+
   private final ClientEnvironment environment;
   private final int index;
   private final SimulatedClient client;
   private State state = State.WAITING;
+  private AlternativeState alternativeState = AlternativeState.NONE;
+  private int socketId;
   private @Nullable URI gatewayUrl;
+  private @Nullable URI alternativeUrl;
   private int silentCheckCount;
   private int silentGatewayCount;
   private long suspectedAtNanos;
-  private boolean isLeavingSilentGateway;
   private boolean isPingPending;
   private long pingSentNanos;
   private long roundTripMillis;
@@ -49,6 +63,15 @@ final class GatewayLink {
     this.environment = environment;
     this.index = index;
     this.client = client;
+    socketId = index;
+  }
+
+  static int toClientIndex(int socketId) {
+    return Math.max(socketId, ~socketId);
+  }
+
+  boolean isCurrentSocket(int id) {
+    return id == socketId;
   }
 
   boolean isConnected() {
@@ -63,12 +86,12 @@ final class GatewayLink {
   void disconnect() {
     if (isConnected()) {
       state = State.CLOSING;
-      environment.pool().disconnect(index);
+      environment.pool().disconnect(socketId);
     }
   }
 
   void sendText(String text) {
-    environment.pool().send(index, ByteBufUtil.writeUtf8(ByteBufAllocator.DEFAULT, text));
+    environment.pool().send(socketId, ByteBufUtil.writeUtf8(ByteBufAllocator.DEFAULT, text));
   }
 
   /**
@@ -86,13 +109,28 @@ final class GatewayLink {
       isPingPending = true;
       pingSentNanos = environment.getTimeNanos();
       sendText("{\"id\":\"ping\",\"op\":\"ping\"}");
-    } else if (silentCheckCount >= maxCheckCount) {
+    } else if (silentCheckCount >= maxCheckCount && alternativeState == AlternativeState.NONE) {
       silentGatewayCount++;
       suspectedAtNanos = environment.getTimeNanos();
-      isLeavingSilentGateway = true;
       environment.currentStatistics().get().countOutcome(LoadGenerator.SILENT_GATEWAY);
-      disconnect();
+      alternativeState = AlternativeState.QUEUED;
+      environment.handshakes().startHandshake(this::openAlternative);
     }
+  }
+
+  /** Makes the alternative the current socket, unless it was cancelled. Returns whether it did. */
+  boolean adoptAlternative() {
+    if (alternativeState != AlternativeState.HANDSHAKING) {
+      return false;
+    }
+    socketId = ~socketId;
+    gatewayUrl = alternativeUrl;
+    closeOtherSocket();
+    return true;
+  }
+
+  void onOtherSocketClosed() {
+    changeAlternativeState(AlternativeState.NONE);
   }
 
   /** A call's latency includes the object's time, so it can only lower the round trip. */
@@ -110,14 +148,15 @@ final class GatewayLink {
 
   void onClosed() {
     changeState(State.WAITING);
+    closeOtherSocket();
     int backoffMillis = Backoff.drawDelayMillis(failureCount++, environment.random());
-    environment.scheduleAction(this::connect, isLeavingSilentGateway ? 0 : backoffMillis);
-    isLeavingSilentGateway = false;
+    environment.scheduleAction(this::connect, backoffMillis);
   }
 
   /** Handles {@code message} unless it is the response to a call, and returns whether it did. */
   boolean handleMessage(JsonNode message) {
     silentCheckCount = 0;
+    closeOtherSocket();
     if (silentGatewayCount > 0
         && environment.getTimeNanos() - suspectedAtNanos > SUSPICION_MEMORY_NANOS) {
       silentGatewayCount = 0;
@@ -182,26 +221,69 @@ final class GatewayLink {
 
   private void changeState(State next) {
     if (state == State.HANDSHAKING) {
-      environment.handshakes().endHandshake(start -> environment.scheduleAction(start, 0));
+      endHandshake();
     }
     state = next;
   }
 
+  private void changeAlternativeState(AlternativeState next) {
+    if (alternativeState == AlternativeState.HANDSHAKING) {
+      endHandshake();
+    }
+    alternativeState = next;
+  }
+
+  private void endHandshake() {
+    environment.handshakes().endHandshake(start -> environment.scheduleAction(start, 0));
+  }
+
+  private void closeOtherSocket() {
+    if (alternativeState == AlternativeState.QUEUED) {
+      alternativeState = AlternativeState.NONE;
+    } else if (alternativeState == AlternativeState.HANDSHAKING) {
+      changeAlternativeState(AlternativeState.CLOSING);
+      environment.pool().disconnect(~socketId);
+    }
+  }
+
   private void openSocket() {
     state = State.HANDSHAKING;
-    List<URI> urls = environment.gatewayUrls().get();
-    if (urls.isEmpty()) {
+    URI url = selectGateway();
+    if (url == null) {
       onClosed();
       return;
     }
-    URI previousUrl = gatewayUrl;
+    gatewayUrl = url;
+    environment.pool().connect(socketId, url, client.getToken());
+  }
+
+  private void openAlternative() {
+    if (alternativeState != AlternativeState.QUEUED) {
+      endHandshake();
+      return;
+    }
+    alternativeState = AlternativeState.HANDSHAKING;
+    alternativeUrl = selectGateway();
+    if (alternativeUrl == null) {
+      onOtherSocketClosed();
+    } else {
+      environment.pool().connect(~socketId, alternativeUrl, client.getToken());
+    }
+  }
+
+  /** Prefers another gateway than the last one. Returns null if none may be used. */
+  private @Nullable URI selectGateway() {
+    List<URI> urls = environment.gatewayUrls().get();
+    if (urls.isEmpty()) {
+      return null;
+    }
+    if (gatewayUrl == null) {
+      return urls.get((environment.firstClientIndex() + index) % urls.size());
+    }
+    URI url;
     do {
-      gatewayUrl =
-          urls.get(
-              previousUrl == null
-                  ? (environment.firstClientIndex() + index) % urls.size()
-                  : environment.random().nextInt(urls.size()));
-    } while (gatewayUrl.equals(previousUrl) && urls.size() > 1);
-    environment.pool().connect(index, gatewayUrl, client.getToken());
+      url = urls.get(environment.random().nextInt(urls.size()));
+    } while (url.equals(gatewayUrl) && urls.size() > 1);
+    return url;
   }
 }

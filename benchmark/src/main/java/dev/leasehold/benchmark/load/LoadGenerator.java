@@ -31,7 +31,7 @@ public final class LoadGenerator implements AutoCloseable {
   /** Counts the gaps that subscribers received. */
   public static final String EVENT_GAP = "event_gap";
 
-  /** Counts the connections that clients closed because their gateway was silent. */
+  /** Counts the times that a client tried another gateway because its own was silent. */
   public static final String SILENT_GATEWAY = "silent_gateway";
 
   /** Precedes the reason in the outcome of a refused command. */

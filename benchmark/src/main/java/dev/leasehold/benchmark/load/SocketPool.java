@@ -9,12 +9,12 @@ import java.net.URI;
 interface SocketPool {
   /** Receives a pool's events. Each {@link #connect} ends in exactly one {@link #onClosed}. */
   interface Listener {
-    void onConnected(int index);
+    void onConnected(int socketId);
 
     /** {@code message} is valid only during the call. */
-    void onMessage(int index, ByteBuf message);
+    void onMessage(int socketId, ByteBuf message);
 
-    void onClosed(int index);
+    void onClosed(int socketId);
 
     void onEcho();
   }
@@ -27,10 +27,11 @@ interface SocketPool {
   /** Causes one {@link Listener#onEcho}, which passes through the same queues as a message. */
   void requestEcho();
 
-  void connect(int index, URI gatewayUrl, String token);
+  void connect(int socketId, URI gatewayUrl, String token);
 
   /** Sends and releases {@code message}. It is dropped if the connection has closed. */
-  void send(int index, ByteBuf message);
+  void send(int socketId, ByteBuf message);
 
-  void disconnect(int index);
+  /** Closes the connection, also during its handshake. */
+  void disconnect(int socketId);
 }

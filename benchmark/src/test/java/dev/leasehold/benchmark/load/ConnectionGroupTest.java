@@ -38,6 +38,7 @@ class ConnectionGroupTest {
   private List<URI> gatewayUrls = List.of(FIRST_URL, SECOND_URL);
   private ConnectionGroup group;
   private int notExecutedCount;
+  private int socketId;
 
   @BeforeEach
   void createGroup() throws Exception {
@@ -75,12 +76,28 @@ class ConnectionGroupTest {
     advanceTime(100);
     assertThat(pool.connectedUrls).containsExactly(FIRST_URL, SECOND_URL);
 
-    group.onConnected(0);
+    connectSocket(~0);
+    assertThat(pool.closedSocketIds).containsExactly(0);
+    assertThat(pool.calls).hasSize(2);
     assertThat(pool.calls.getLast().get("callId")).isEqualTo(pool.calls.getFirst().get("callId"));
     answerCall(pool.calls.getLast(), "\"result\":1");
     assertThat(statistics.getRecoveryMeter().summarize())
         .isEqualTo(
             new RecoveryMeter.Recovery(0.6, "a worker", Map.of("writes", 0.5, "reconnected", 0.6)));
+  }
+
+  @Test
+  void keepsSilentGatewayThatAnswersBeforeTheAlternative() {
+    sendCommand();
+    advanceTime(700);
+    assertThat(pool.connectedUrls).containsExactly(FIRST_URL, SECOND_URL);
+
+    answerCall(pool.calls.getFirst(), "\"result\":1");
+    advanceTime(3000);
+    assertThat(pool.closedSocketIds).containsExactly(~0);
+    assertThat(pool.connectedUrls).hasSize(2);
+    assertThat(pool.calls).hasSize(1);
+    assertThat(statistics.summarize(_ -> true).count()).isEqualTo(1);
   }
 
   @Test
@@ -162,9 +179,14 @@ class ConnectionGroupTest {
   private void sendCommand() {
     group.connectClients(List.of(new FakeClient()));
     clock.runPendingTasks();
-    group.onConnected(0);
+    connectSocket(0);
     group.addArrivals(1);
     clock.runPendingTasks();
+  }
+
+  private void connectSocket(int id) {
+    socketId = id;
+    group.onConnected(id);
   }
 
   private void answerCall(JsonNode call, String field) {
@@ -172,7 +194,7 @@ class ConnectionGroupTest {
   }
 
   private void receiveMessage(String text) {
-    group.onMessage(0, Unpooled.wrappedBuffer(text.getBytes(UTF_8)));
+    group.onMessage(socketId, Unpooled.wrappedBuffer(text.getBytes(UTF_8)));
   }
 
   private long getTimeNanos() {
@@ -219,6 +241,7 @@ class ConnectionGroupTest {
   private final class FakePool implements SocketPool {
     final List<URI> connectedUrls = new ArrayList<>();
     final List<JsonNode> calls = new ArrayList<>();
+    final List<Integer> closedSocketIds = new ArrayList<>();
     boolean isStalled;
     boolean answersPings;
 
@@ -252,6 +275,7 @@ class ConnectionGroupTest {
 
     @Override
     public void disconnect(int index) {
+      closedSocketIds.add(index);
       group.onClosed(index);
     }
   }
