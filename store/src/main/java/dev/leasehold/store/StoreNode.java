@@ -3,6 +3,7 @@ package dev.leasehold.store;
 import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.store.control.ControlStateMachine;
+import dev.leasehold.store.control.ShardHosts;
 import dev.leasehold.store.group.GroupHost;
 import dev.leasehold.store.group.OutputBudget;
 import dev.leasehold.store.group.StateMachine;
@@ -32,7 +33,6 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -76,6 +76,11 @@ public final class StoreNode implements AutoCloseable {
   /** Creates a group's state machine. {@code context.shardId()} is the group ID. */
   interface StateMachineFactory {
     StateMachine createStateMachine(ShardContext context, StorageView view);
+
+    default StateMachine createControlMachine(
+        ShardContext context, ShardHosts hosts, StorageView view) {
+      return createStateMachine(context, view);
+    }
 
     /** Returns the heap that the state machines of all shards share. */
     default long getHeapBytes() {
@@ -129,11 +134,19 @@ public final class StoreNode implements AutoCloseable {
         network,
         meterRegistry,
         fatalErrorHandler,
-        (context, view) ->
-            context.shardId() == Frame.CONTROL_GROUP_ID
-                ? new ControlStateMachine(
-                    context.shardMap(), context.routerFactory(), context.isDataLossAccepted(), view)
-                : UpgradingShard.openShard(context, view));
+        new StateMachineFactory() {
+          @Override
+          public StateMachine createStateMachine(ShardContext context, StorageView view) {
+            return UpgradingShard.openShard(context, view);
+          }
+
+          @Override
+          public StateMachine createControlMachine(
+              ShardContext context, ShardHosts hosts, StorageView view) {
+            return new ControlStateMachine(
+                hosts, context.routerFactory(), context.isDataLossAccepted(), view);
+          }
+        });
   }
 
   static StoreNode start(
@@ -162,60 +175,61 @@ public final class StoreNode implements AutoCloseable {
       NettyNetwork network,
       MeterRegistry meterRegistry,
       StateMachineFactory factory) {
-    List<GroupHost> hosts = new ArrayList<>();
     OutputBudget outputBudget = new OutputBudget(factory.getHeapBytes());
-    ShardMap shardMap = directory.getShardMap();
-    for (int groupId : shardMap.listGroupIds()) {
-      NettyEventLoop loop = resources.getGroupLoop(groupId);
-      ShardContext context =
-          new ShardContext(
-              groupId,
-              shardMap,
-              loop,
-              resources.getReadExecutor(),
-              () ->
-                  new ClusterRouter(
-                      loop,
-                      new OffloadedNetwork(network, resources.getChannelLoop(groupId)),
-                      List.of(config.getAddress())),
-              meterRegistry,
-              () -> factory.getHeapBytes() / coordinator.getHostedShardCount(),
-              () -> coordinator.getGroupDisk(groupId).isLow(),
-              () -> coordinator.getGroupDisk(groupId).freeBytes(),
-              this::isDataLossAccepted,
-              outputBudget,
-              inputBudget);
-      hosts.add(
-          new GroupHost(
-              groupId,
-              loop,
-              view -> {
-                StateMachine machine = factory.createStateMachine(context, view);
-                if (machine instanceof Shard shard) {
-                  shard.watchShardMap(coordinator::adoptShardMap);
-                }
-                return machine;
-              },
-              (view, writer) -> {
-                if (groupId != Frame.CONTROL_GROUP_ID) {
-                  LegacyCheckpoints.convertCheckpoint(view, writer, shardMap.getShardCount());
-                  Shard.adaptStorage(context, view, writer);
-                }
-              }));
-    }
-    servers.forEach(server -> hosts.forEach(server::addGroup));
-    coordinator.addGroups(hosts);
-    hosts.stream()
-        .filter(host -> host.getGroupId() != Frame.CONTROL_GROUP_ID)
-        .forEach(
-            host ->
-                frameClock.addSequencer(
-                    host.getGroupId(), host::executeAfterMessages, host::isLeading));
+    coordinator.addGroups(
+        groupId -> {
+          NettyEventLoop loop = resources.getGroupLoop(groupId);
+          ShardContext context =
+              new ShardContext(
+                  groupId,
+                  directory.getShardMap(),
+                  loop,
+                  resources.getReadExecutor(),
+                  () ->
+                      new ClusterRouter(
+                          loop,
+                          new OffloadedNetwork(network, resources.getChannelLoop(groupId)),
+                          List.of(config.getAddress())),
+                  meterRegistry,
+                  () -> factory.getHeapBytes() / coordinator.getHostedShardCount(),
+                  () -> coordinator.getGroupDisk(groupId).isLow(),
+                  () -> coordinator.getGroupDisk(groupId).freeBytes(),
+                  this::isDataLossAccepted,
+                  outputBudget,
+                  inputBudget);
+          return groupId == Frame.CONTROL_GROUP_ID
+              ? new GroupHost(
+                  groupId,
+                  loop,
+                  view -> factory.createControlMachine(context, coordinator.getShardHosts(), view))
+              : createShardHost(context, factory, config.shardCount());
+        });
     registerFrameMeters(meterRegistry);
 
     // Closing the loop closes the listener.
     network.listenForServices(config.listenAddress(), resources.getPeerLoop(), this::selectService);
     coordinator.start();
+  }
+
+  private GroupHost createShardHost(
+      ShardContext context, StateMachineFactory factory, int initialShardCount) {
+    GroupHost host =
+        new GroupHost(
+            context.shardId(),
+            context.loop(),
+            view -> {
+              StateMachine machine = factory.createStateMachine(context, view);
+              if (machine instanceof Shard shard) {
+                shard.watchShardMap(coordinator.getShardHosts()::adoptShardMap);
+              }
+              return machine;
+            },
+            (view, writer) -> {
+              LegacyCheckpoints.convertCheckpoint(view, writer, initialShardCount);
+              Shard.adaptStorage(context, view, writer);
+            });
+    frameClock.addSequencer(context.shardId(), host::executeAfterMessages, host::isLeading);
+    return host;
   }
 
   private void registerFrameMeters(MeterRegistry registry) {

@@ -7,6 +7,7 @@ import com.google.protobuf.BytesValue;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
 import dev.leasehold.protocol.ShardMap;
+import dev.leasehold.protocol.control.ShardCatalog;
 import dev.leasehold.store.peer.GroupConfiguration;
 import dev.leasehold.store.peer.Incarnation;
 import dev.leasehold.store.peer.PeerMessage.NodeStatus;
@@ -295,7 +296,8 @@ class DuplicateNodeTest {
           number,
           List.of(new Incarnation(name, number, false)),
           HIGHEST_NUMBER,
-          List.of());
+          List.of(),
+          ShardCatalog.createInitial(ShardMap.createUniform(1, true)));
     }
 
     @Override

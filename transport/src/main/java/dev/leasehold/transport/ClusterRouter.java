@@ -2,6 +2,7 @@ package dev.leasehold.transport;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.control.NodeRole;
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.protocol.shard.LinkMessage;
@@ -10,6 +11,7 @@ import dev.leasehold.protocol.shard.ReplicaMessage;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -56,6 +58,9 @@ public final class ClusterRouter implements AutoCloseable {
   private Link.@Nullable Listener shardListener;
   private Link.@Nullable Listener controlListener;
   private volatile LinkMessage.@Nullable Welcome cluster;
+
+  private volatile @Nullable ShardMap shardMap;
+  private final List<Consumer<ShardMap>> shardMapListeners = new ArrayList<>();
   private long lastId;
   private boolean acceptsProvisionalMap;
   private int searchIndex;
@@ -127,10 +132,40 @@ public final class ClusterRouter implements AutoCloseable {
   }
 
   /**
-   * Returns the cluster's identity, or null before the first store node has answered. Thread-safe.
+   * Returns the cluster's identity, or null before the first store node has answered. Its map may
+   * be older than {@link #findShardMap}. Thread-safe.
    */
   public LinkMessage.@Nullable Welcome getCluster() {
     return cluster;
+  }
+
+  /** Returns the latest map that any store node has sent, or null before the first. Thread-safe. */
+  public @Nullable ShardMap findShardMap() {
+    return shardMap;
+  }
+
+  /**
+   * Passes the current map, once there is one, and each later one to {@code listener}. Call it on
+   * the loop, or before {@link #start}.
+   */
+  public void watchShardMap(Consumer<ShardMap> listener) {
+    shardMapListeners.add(listener);
+    ShardMap current = shardMap;
+    if (current != null) {
+      listener.accept(current);
+    }
+  }
+
+  /** Adopts a committed map that has arrived in another message, if it is later. */
+  public void offerShardMap(ShardMap offered) {
+    ShardMap current = shardMap;
+    if (current == null || offered.version() > current.version()) {
+      shardMap = offered;
+      List.copyOf(shardMapListeners).forEach(listener -> listener.accept(offered));
+      if (shardListener != null) {
+        shardListener.onShardMapChanged(offered);
+      }
+    }
   }
 
   public @Nullable String getLeaderAddress(int groupId) {
@@ -320,7 +355,7 @@ public final class ClusterRouter implements AutoCloseable {
         listMemberAddresses().stream().filter(address -> !stores.containsKey(address)).toList();
     if (cluster != null
         && !others.isEmpty()
-        && cluster.shardMap().listGroupIds().stream()
+        && requireNonNull(shardMap).listGroupIds().stream()
             .anyMatch(groupId -> selection.needsLink(groupId) && routes[groupId] == null)) {
       connectStore(others.get(Math.floorMod(searchIndex++, others.size())));
     }
@@ -504,6 +539,7 @@ public final class ClusterRouter implements AutoCloseable {
       isAccepted = true;
       boolean isFirst = cluster == null;
       cluster = welcome;
+      offerShardMap(welcome.shardMap());
       if (isFirst && listenerFactory != null) {
         shardListener = listenerFactory.apply(welcome);
       }

@@ -1,5 +1,6 @@
 package dev.leasehold.transport;
 
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.protocol.shard.Message;
 import dev.leasehold.protocol.shard.ReplicaMessage;
@@ -76,6 +77,9 @@ public interface Link {
 
     /** Receives the answers to {@link ClusterRouter#sendToReplica}. */
     default void onReplicaMessage(int groupId, ReplicaMessage message) {}
+
+    /** Receives each map that is later than the one with which the listener was created. */
+    default void onShardMapChanged(ShardMap shardMap) {}
 
     /** Follows each change of {@link ClusterRouter#listReplicaAddresses}. */
     default void onStoresChanged() {}

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.leasehold.cli.ClusterOptions;
 import dev.leasehold.cli.OutputOptions;
 import dev.leasehold.cli.Table;
+import dev.leasehold.cli.admin.ShardCommand;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +32,8 @@ final class ClusterStatusCommand implements Callable<Integer> {
         String.join(
             "\n\n",
             formatNodes(status),
-            formatShards(status),
+            (formatShards(status) + "\n" + ShardCommand.formatChange(status.path("shardChange")))
+                .stripTrailing(),
             Table.format(
                 List.of(status),
                 "activeRelease",

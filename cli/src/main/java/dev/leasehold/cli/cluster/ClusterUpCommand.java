@@ -67,7 +67,8 @@ final class ClusterUpCommand implements Callable<Integer> {
   @Option(
       names = "--shards",
       paramLabel = "N",
-      description = "Number of shards, fixed at creation. Default: one per three store nodes.")
+      description =
+          "Number of shards at creation; see 'shard add'. Default: one per three store nodes.")
   private @Nullable Integer shardCount;
 
   @Option(

@@ -53,7 +53,8 @@ public final class StoreCommand implements Callable<Integer> {
       names = "--shards",
       required = true,
       paramLabel = "N",
-      description = "Number of shards, from 1 to 64. It is fixed when the cluster is created.")
+      description =
+          "Number of shards at the cluster's creation, from 1 to 64. 'shard add' and 'shard remove' change it later.")
   private int shardCount;
 
   @Option(

@@ -11,6 +11,7 @@ public final class AdminRoutes {
     new StatusRoutes(cluster).register(routes);
     new ReleaseRoutes(cluster, deployer, caller).register(routes);
     new SettingsRoutes(cluster).register(routes);
+    new ResizeRoutes(cluster).register(routes);
     new NodeRoutes(cluster).register(routes);
     new TraceRoutes(cluster).register(routes);
     new TokenRoutes(cluster).register(routes);

@@ -21,8 +21,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +33,10 @@ import org.jspecify.annotations.Nullable;
  */
 public class ClusterAccess {
   private static final Duration SHARD_TIMEOUT = Duration.ofSeconds(20);
+
+  private static final Duration REDIRECT_DELAY = Duration.ofMillis(20);
+  private static final int MAX_LOCK_ATTEMPT_COUNT = 3;
+  private static final ScopedValue<Boolean> IS_MAP_LOCKED = ScopedValue.newInstance();
 
   private final ControlClient control;
 
@@ -51,6 +58,44 @@ public class ClusterAccess {
 
   public ShardMap getShardMap() {
     return control.getShardMap();
+  }
+
+  /**
+   * Returns the result of a run of {@code operation} during which no range was moving, so that
+   * {@link #getShardMap} held on every shard. The operation is repeated if its lock was lost. Calls
+   * may be nested.
+   *
+   * @param holder the operation with its article, such as "a listing"
+   */
+  public <T> T runWithStableMap(String holder, Supplier<T> operation) {
+    if (IS_MAP_LOCKED.isBound()) {
+      return operation.get();
+    }
+    for (int attempt = 1; attempt <= MAX_LOCK_ATTEMPT_COUNT; attempt++) {
+      ShardMapLock lock =
+          new ShardMapLock(
+              control,
+              ThreadLocalRandom.current().nextLong(),
+              holder,
+              ControlRequest.LockMode.SUSPEND_MOVES);
+      ControlResponse.StableShardMap granted = lock.acquire();
+      long mapVersion = getShardMap().version();
+      lock.renewUntilReleased();
+      T result;
+      CompletableFuture<ControlResponse.StableShardMap> release;
+      try {
+        result = ScopedValue.where(IS_MAP_LOCKED, true).call(operation::get);
+      } finally {
+        release = lock.release();
+      }
+      // Without an answer, the control group has no leader that could have begun a step.
+      if ((granted == null || release.exceptionally(_ -> granted).join().token() == granted.token())
+          && getShardMap().version() == mapVersion) {
+        return result;
+      }
+    }
+    throw new ApiException(
+        ErrorCode.UNAVAILABLE, "ranges kept moving during " + holder + "; repeat it");
   }
 
   /**
@@ -98,7 +143,12 @@ public class ClusterAccess {
   }
 
   <T extends ShardResponse> T queryShard(int shardId, ShardRequest request, Class<T> responseType) {
-    return responseType.cast(awaitResult(sendToShard(shardId, request)));
+    ShardResponse response = awaitResult(sendToShard(shardId, request));
+    if (response instanceof ShardResponse.WrongShard) {
+      throw new ApiException(
+          ErrorCode.UNAVAILABLE, "a range has just left shard " + shardId + "; repeat the request");
+    }
+    return responseType.cast(response);
   }
 
   List<ShardResponse.Status> fetchShardStatuses() {
@@ -113,8 +163,27 @@ public class ClusterAccess {
 
   /** Sends a request that changes {@code objectId} to that object's shard. */
   void changeObject(String objectId, ShardRequest request) {
-    awaitResult(
-        sendToShard(getShardMap().getShardId(objectId), request), ErrorCode.OUTCOME_UNKNOWN);
+    sendToOwner(objectId, request, ErrorCode.OUTCOME_UNKNOWN);
+  }
+
+  /** Sends a request that reads {@code objectId} to that object's shard. */
+  <T extends ShardResponse> T queryOwner(
+      String objectId, ShardRequest request, Class<T> responseType) {
+    return responseType.cast(sendToOwner(objectId, request, ErrorCode.UNAVAILABLE));
+  }
+
+  private ShardResponse sendToOwner(String objectId, ShardRequest request, ErrorCode timeoutCode) {
+    long deadlineNanos = System.nanoTime() + SHARD_TIMEOUT.toNanos();
+    do {
+      ShardResponse response =
+          awaitResult(sendToShard(getShardMap().getShardId(objectId), request), timeoutCode);
+      if (!(response instanceof ShardResponse.WrongShard)) {
+        return response;
+      }
+      // The shard's map may be earlier than this gateway's.
+      LockSupport.parkNanos(REDIRECT_DELAY.toNanos());
+    } while (System.nanoTime() - deadlineNanos < 0);
+    throw new ApiException(ErrorCode.UNAVAILABLE, objectId + " is moving to another shard");
   }
 
   private CompletableFuture<ShardResponse> sendToShard(int shardId, ShardRequest request) {
@@ -125,6 +194,12 @@ public class ClusterAccess {
             response -> {
               if (response instanceof ShardResponse.Failure failure) {
                 throw new ApiException(failure.code(), failure.message());
+              }
+              if (response instanceof ShardResponse.WrongShard(ShardMap latest)) {
+                control
+                    .getRouter()
+                    .getLoop()
+                    .execute(() -> control.getRouter().offerShardMap(latest));
               }
               return response;
             });

@@ -150,10 +150,9 @@ final class DeadLetterRoutes {
   private DeadLetter findLetter(@Nullable String letterId) {
     String text = RequestChecks.requireField(letterId, "id");
     LetterId id = parseId(text);
-    int shardId = cluster.getShardMap().getShardId(id.objectId());
     return cluster
-        .queryShard(
-            shardId,
+        .queryOwner(
+            id.objectId(),
             new ShardRequest.ListDeadLetters(id.objectId(), Math.max(0, id.version() - 1), 1),
             ShardResponse.DeadLetterPage.class)
         .deadLetters()

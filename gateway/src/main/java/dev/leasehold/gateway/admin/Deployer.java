@@ -152,7 +152,11 @@ public final class Deployer {
       DeploymentOptions options) {
     Release release = running.createSuccessor(scripts, options.canaryPercent());
     ReleaseCheck check = new ReleaseCheck(cluster, copies, caller, running, release);
-    long checkedObjectCount = check.requireCompatibility(options.checks());
+    long checkedObjectCount =
+        options.checks() == DeploymentOptions.Checks.NONE
+            ? 0
+            : cluster.runWithStableMap(
+                "a deployment's checks", () -> check.requireCompatibility(options.checks()));
     int previousNumber = running.active().number();
     Integer number = null;
     WaitingMigrations waiting = null;

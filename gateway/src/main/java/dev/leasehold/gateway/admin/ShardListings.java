@@ -76,6 +76,10 @@ final class ShardListings {
    * limit} rows or none.
    */
   private <T> List<T> mergePages(PageReader<T> reader, Comparator<T> order, int limit) {
+    return cluster.runWithStableMap("a listing", () -> mergeStablePages(reader, order, limit));
+  }
+
+  private <T> List<T> mergeStablePages(PageReader<T> reader, Comparator<T> order, int limit) {
     List<T> merged = List.of();
     for (int shardId : cluster.getShardMap().getShardIds()) {
       List<T> rows = new ArrayList<>();

@@ -24,7 +24,8 @@ final class ShardLoads {
   static ObjectNode describeShards(ClusterAccess cluster, ObjectNode status) {
     ShardMap shardMap = cluster.getShardMap();
     Map<Integer, CompletableFuture<ShardResponse>> responses = new HashMap<>();
-    for (int shardId : shardMap.getShardIds()) {
+    for (JsonNode row : status.path("shards")) {
+      int shardId = row.path("id").asInt();
       responses.put(
           shardId,
           cluster
@@ -39,6 +40,9 @@ final class ShardLoads {
             .put("mapVersion", shardMap.version())
             .put("usesPartitionKeys", shardMap.usesPartitionKeys());
     report.set("shards", status.path("shards"));
+    if (status.has("shardChange")) {
+      report.set("shardChange", status.get("shardChange"));
+    }
     ArrayNode partitions = report.putArray("largePartitions");
     for (JsonNode row : status.path("shards")) {
       int shardId = row.path("id").asInt();

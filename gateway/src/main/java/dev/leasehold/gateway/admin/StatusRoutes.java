@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.leasehold.gateway.http.RouteResponse;
 import dev.leasehold.gateway.http.Routes;
 import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.control.CellAssignment;
 import dev.leasehold.protocol.control.ControlRequest;
 import dev.leasehold.protocol.control.ControlResponse;
@@ -54,13 +55,18 @@ final class StatusRoutes {
         "GET",
         "/v1/admin/shards",
         _ -> RouteResponse.json(ShardLoads.describeShards(cluster, describeCluster())));
-    routes.addAdmin("GET", "/v1/admin/idle", _ -> RouteResponse.json(checkIdle()));
+    routes.addAdmin(
+        "GET",
+        "/v1/admin/idle",
+        _ -> RouteResponse.json(cluster.runWithStableMap("an idle check", this::checkIdle)));
   }
 
   private ObjectNode describeCluster() {
     ClusterRouter router = control.getRouter();
+    ShardMap shardMap = cluster.getShardMap();
+    List<Integer> shardIds = shardMap.getShardIds();
     List<CompletableFuture<ShardResponse>> responses =
-        cluster.getShardMap().getShardIds().stream()
+        shardIds.stream()
             .map(
                 id ->
                     router
@@ -68,6 +74,11 @@ final class StatusRoutes {
                         .exceptionally(
                             _ -> new ShardResponse.Failure(ErrorCode.UNAVAILABLE, "timeout")))
             .toList();
+    CompletableFuture<ControlResponse> progress =
+        control
+            .sendRequest(
+                new ControlRequest.GetShardProgress(), ControlResponse.class, STATUS_TIMEOUT)
+            .exceptionally(_ -> new ControlResponse.Failure(ErrorCode.UNAVAILABLE, "timeout"));
     ControlResponse registry =
         control
             .sendRequest(new ControlRequest.ListNodes(), ControlResponse.class, STATUS_TIMEOUT)
@@ -91,14 +102,18 @@ final class StatusRoutes {
     if (!hasControlLeader) {
       status.put("error", "the control group did not answer, so it is unknown which nodes are up");
     }
+    if (progress.join() instanceof ControlResponse.ShardProgress change) {
+      status.set("shardChange", ResizeRoutes.describeProgress(change));
+    }
     ArrayNode nodeRows = status.putArray("nodes");
     ArrayNode shardRows = status.putArray("shards");
     describeGroup(
         status.putObject("controlGroup"), Frame.CONTROL_GROUP_ID, hasControlLeader, nodes);
-    for (int shardId = 0; shardId < responses.size(); shardId++) {
-      ShardResponse response = responses.get(shardId).join();
+    for (int index = 0; index < responses.size(); index++) {
+      int shardId = shardIds.get(index);
+      ShardResponse response = responses.get(index).join();
       ObjectNode row = shardRows.addObject().put("id", shardId);
-      cluster.getShardMap().formatRanges(shardId).forEach(row.putArray("ranges")::add);
+      shardMap.formatRanges(shardId).forEach(row.putArray("ranges")::add);
       describeGroup(row, shardId, response instanceof ShardResponse.Status, nodes);
       cells.describeShard(row, shardId, response);
       if (response instanceof ShardResponse.Status shard) {

@@ -1,5 +1,6 @@
 package dev.leasehold.gateway.admin;
 
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.release.RuntimeTypes;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.ObjectHeader;
@@ -13,7 +14,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
@@ -73,29 +74,33 @@ final class StoredObjects {
     return objectIds
         .gather(Gatherers.windowFixed(IMAGE_PAGE_SIZE))
         .flatMap(
-            page ->
-                page.stream()
-                    .collect(Collectors.groupingBy(cluster.getShardMap()::getShardId))
-                    .entrySet()
-                    .stream())
-        .flatMap(shard -> readFromShard(shard.getKey(), new ArrayList<>(shard.getValue())));
-  }
-
-  private Stream<ObjectImage> readFromShard(int shardId, List<String> remainingIds) {
-    return Stream.generate(() -> takeImages(shardId, remainingIds))
-        .takeWhile(page -> !page.isEmpty())
+            page -> Stream.generate(createPageReader(page)).takeWhile(images -> !images.isEmpty()))
         .flatMap(List::stream);
   }
 
-  /** Reads the first of {@code remainingIds}, and removes them from that list. */
-  private List<ObjectImage> takeImages(int shardId, List<String> remainingIds) {
-    if (remainingIds.isEmpty()) {
-      return List.of();
-    }
+  /** Returns a function that reads some further objects, all of one shard, or none at the end. */
+  private Supplier<List<ObjectImage>> createPageReader(List<String> objectIds) {
+    List<String> remainingIds = new ArrayList<>(objectIds);
+    return () -> {
+      if (remainingIds.isEmpty()) {
+        return List.of();
+      }
+      List<ObjectImage> images =
+          cluster.runWithStableMap("a search of objects", () -> readFirstImages(remainingIds));
+      images.forEach(image -> remainingIds.remove(image.header().objectId()));
+      return images;
+    };
+  }
+
+  /** Reads the first of {@code objectIds}, and some of the others that are on its shard. */
+  private List<ObjectImage> readFirstImages(List<String> objectIds) {
+    ShardMap shardMap = cluster.getShardMap();
+    int shardId = shardMap.getShardId(objectIds.getFirst());
     ShardResponse.ImagePage page =
         cluster.queryShard(
             shardId,
-            new ShardRequest.ReadObjects(List.copyOf(remainingIds)),
+            new ShardRequest.ReadObjects(
+                objectIds.stream().filter(id -> shardMap.getShardId(id) == shardId).toList()),
             ShardResponse.ImagePage.class);
     while (!page.isComplete()) {
       page =
@@ -103,9 +108,7 @@ final class StoredObjects {
               cluster.queryShard(
                   shardId, page.createContinuation(), ShardResponse.ImagePage.class));
     }
-    List<ObjectImage> images = page.objects();
-    remainingIds.subList(0, images.size()).clear();
-    return images;
+    return page.objects();
   }
 
   private Stream<String> streamIds(String typeName, Predicate<ObjectHeader> filter) {

@@ -76,6 +76,22 @@ final class ForwardedCall {
     identity = new Identity(call.objectId(), call.key().normalize(), call.digest());
   }
 
+  /** Returns this call for another shard, without its attempt in flight and its resends. */
+  ForwardedCall copyForShard(long newRequestId, AdmissionLimit limit) {
+    ForwardedCall copy =
+        new ForwardedCall(
+            newRequestId,
+            call,
+            plan,
+            planVersion,
+            limit.findLoad(call, plan),
+            submitNanos,
+            replyConsumer);
+    copy.hasLostAttempt = hasLostAttempt;
+    copy.minSettingsVersion = minSettingsVersion;
+    return copy;
+  }
+
   FunctionLoad getLoad() {
     return load;
   }
@@ -93,6 +109,10 @@ final class ForwardedCall {
     return !call.isFromPlayer()
         && !(call.request() instanceof ObjectRequest.Invoke)
         && plan.mode() != CallMode.LOOKUP;
+  }
+
+  boolean isWrite() {
+    return plan.isWrite();
   }
 
   boolean isResend() {

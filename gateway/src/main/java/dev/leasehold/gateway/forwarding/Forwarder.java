@@ -15,8 +15,12 @@ import dev.leasehold.transport.EventLoop;
 import dev.leasehold.transport.Link;
 import dev.leasehold.transport.ShardLinks;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,11 +33,20 @@ public final class Forwarder implements Link.Listener {
   /** No client's call has this key, because a caller is never empty. */
   private static final CallKey UNUSED_KEY = new CallKey("", "settings-check");
 
+  private static final long REDIRECT_DELAY_NANOS = 20_000_000L;
+
   private final EventLoop loop;
   private final ShardLinks links;
   private final List<ShardCalls> shardCalls = new ArrayList<>();
   private final List<ShardSubscriptions> shardSubscriptions = new ArrayList<>();
   private @Nullable ShardMap shardMap;
+
+  /** The shards that have a range. */
+  private List<Integer> owningShardIds = List.of();
+
+  /** Those for which {@link #resendDroppedRequests} has scheduled a task. */
+  private final Set<Integer> redirectingShardIds = new HashSet<>();
+
   private final List<ShardWatches> shardWatches = new ArrayList<>();
   private final CallBudget budget = new CallBudget();
   private WorldView world = WorldView.INITIAL;
@@ -48,14 +61,66 @@ public final class Forwarder implements Link.Listener {
 
   /** Learns the shard map, and returns the listener for the shard links. */
   public Link.Listener joinCluster(LinkMessage.Welcome cluster) {
-    shardMap = cluster.shardMap();
-    for (int shardId = 0; shardId < shardMap.getShardIdLimit(); shardId++) {
+    onShardMapChanged(cluster.shardMap());
+    return this;
+  }
+
+  /** Sends the requests for the objects that have moved to their new shards. */
+  @Override
+  public void onShardMapChanged(ShardMap latest) {
+    if (shardMap != null && latest.version() <= shardMap.version()) {
+      return;
+    }
+    shardMap = latest;
+    owningShardIds = latest.ranges().stream().map(ShardMap.Range::shardId).distinct().toList();
+    addShards(latest.getShardIdLimit());
+    // As on a new link, subscriptions go first.
+    for (ShardSubscriptions shard : shardSubscriptions) {
+      shard.transferSubscriptions(objectId -> shardSubscriptions.get(latest.getShardId(objectId)));
+    }
+    for (ShardWatches shard : shardWatches) {
+      shard
+          .listWatches()
+          .forEach(watch -> watch.moveToShard(shardWatches.get(latest.getShardId(watch.objectId))));
+    }
+    for (ShardCalls shard : shardCalls) {
+      Function<String, ShardCalls> findOwner =
+          objectId -> shardCalls.get(latest.getShardId(objectId));
+      for (ForwardedCall call :
+          shard.removeCalls(objectId -> !findOwner.apply(objectId).equals(shard))) {
+        findOwner.apply(call.identity.objectId()).adoptCall(call);
+      }
+    }
+    shardCalls.forEach(ShardCalls::sendWaitingCalls);
+  }
+
+  /**
+   * A leader drops the requests that its own map assigns elsewhere. This gateway's map assigns some
+   * of them to that leader only if it is later, and the leader is about to adopt it.
+   */
+  private void resendDroppedRequests(int shardId, ShardMap leaderMap) {
+    if (leaderMap.version() < requireNonNull(shardMap).version()) {
+      Predicate<String> isDropped = objectId -> leaderMap.getShardId(objectId) != shardId;
+      shardCalls.get(shardId).abandonAttempts(isDropped);
+      if (redirectingShardIds.add(shardId)) {
+        loop.schedule(
+            REDIRECT_DELAY_NANOS,
+            () -> {
+              redirectingShardIds.remove(shardId);
+              shardSubscriptions.get(shardId).resendSubscriptions(isDropped);
+              shardWatches.get(shardId).resendWatches(isDropped);
+            });
+      }
+    }
+  }
+
+  private void addShards(int shardIdLimit) {
+    for (int shardId = shardCalls.size(); shardId < shardIdLimit; shardId++) {
       ShardCalls calls = new ShardCalls(shardId, loop, () -> world, links, budget);
       shardCalls.add(calls);
       shardSubscriptions.add(new ShardSubscriptions(shardId, loop, calls::isCutOff));
       shardWatches.add(new ShardWatches(shardId, loop, calls::isCutOff));
     }
-    return this;
   }
 
   /**
@@ -64,11 +129,14 @@ public final class Forwarder implements Link.Listener {
    */
   public boolean reachesEveryShard() {
     return reachesAnyShard()
-        && shardCalls.stream().filter(ShardCalls::isSelected).allMatch(ShardCalls::isReachable);
+        && owningShardIds.stream()
+            .map(shardCalls::get)
+            .filter(ShardCalls::isSelected)
+            .allMatch(ShardCalls::isReachable);
   }
 
   public boolean reachesAnyShard() {
-    return shardCalls.stream().anyMatch(ShardCalls::isReachable);
+    return owningShardIds.stream().map(shardCalls::get).anyMatch(ShardCalls::isReachable);
   }
 
   /** Returns whether the shard of {@code objectId} is unreachable, although another one is not. */
@@ -174,6 +242,8 @@ public final class Forwarder implements Link.Listener {
 
   @Override
   public void onLinkOpened(int groupId, Link link) {
+    // A new shard's link may open before this loop has the map with it.
+    addShards(groupId + 1);
     // Subscriptions go first, so that they see the events of the calls that were made after them.
     shardSubscriptions.get(groupId).openLink(link);
     shardWatches.get(groupId).openLink(link);
@@ -189,6 +259,9 @@ public final class Forwarder implements Link.Listener {
       shardSubscriptions.get(groupId).handleSubscribed(subscribed);
     } else if (message instanceof GatewayMessage.ViewUpdate update) {
       shardWatches.get(groupId).handleUpdate(update);
+    } else if (message instanceof GatewayMessage.WrongShard(ShardMap leaderMap)) {
+      onShardMapChanged(leaderMap);
+      resendDroppedRequests(groupId, leaderMap);
     }
   }
 

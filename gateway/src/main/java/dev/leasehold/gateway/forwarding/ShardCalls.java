@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -122,17 +123,9 @@ final class ShardCalls {
       call.sendFailure(refusal);
       return;
     }
-    calls.put(call.requestId, call);
-    budget.addCall(call);
-    recordTimeout(call, nowNanos);
-    scheduleScan();
+    addCall(call, original, nowNanos);
     if (original != null) {
-      original.addResend(call, isReachable());
       return;
-    }
-    limit.addCall(call);
-    if (plan.isWrite()) {
-      addOriginal(call);
     }
     if (!isReachable()) {
       if (measureOutageNanos(nowNanos) > ELECTION_WAIT_NANOS) {
@@ -142,6 +135,51 @@ final class ShardCalls {
       sendWaitingCalls();
     } else {
       startAttempt(call, nowNanos);
+    }
+  }
+
+  /**
+   * Removes the calls to the objects that {@code hasMoved}, and returns them in submission order.
+   */
+  List<ForwardedCall> removeCalls(Predicate<String> hasMoved) {
+    sendBatch();
+    List<ForwardedCall> moved =
+        calls.values().stream().filter(call -> hasMoved.test(call.identity.objectId())).toList();
+    for (ForwardedCall call : moved) {
+      if (calls.containsKey(call.requestId)) {
+        // The shard may have executed it, in which case the call ID's reply has moved too.
+        call.abandonAttempt();
+        removeOriginal(call).forEach(this::removeCall);
+      }
+    }
+    return moved;
+  }
+
+  /** Makes the next scan send the calls to the objects that {@code isDropped} again. */
+  void abandonAttempts(Predicate<String> isDropped) {
+    // A late answer to an abandoned attempt must not count for the next one.
+    removeCalls(isDropped).forEach(this::adoptCall);
+  }
+
+  /** Takes over a call from {@link #removeCalls}. {@link #sendWaitingCalls} sends it. */
+  void adoptCall(ForwardedCall moved) {
+    ForwardedCall call = moved.copyForShard(++lastRequestId, limit);
+    addCall(call, call.isWrite() ? originals.get(call.identity) : null, loop.getNanoTime());
+    mayHaveUnsentCalls = true;
+  }
+
+  private void addCall(ForwardedCall call, @Nullable ForwardedCall original, long nowNanos) {
+    calls.put(call.requestId, call);
+    budget.addCall(call);
+    recordTimeout(call, nowNanos);
+    scheduleScan();
+    if (original != null) {
+      original.addResend(call, isReachable());
+      return;
+    }
+    limit.addCall(call);
+    if (call.isWrite()) {
+      addOriginal(call);
     }
   }
 

@@ -11,12 +11,15 @@ import dev.leasehold.transport.EventLoop;
 import dev.leasehold.transport.Link;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,21 +61,59 @@ final class ShardSubscriptions {
               ErrorCode.OVERLOADED, "this gateway has too many unanswered subscriptions"));
       return;
     }
+    subscription.addEndAction(
+        () -> requireNonNull(subscription.shard).removeSubscription(subscription));
+    addSubscriptions(subscription.objectId, List.of(subscription));
+  }
+
+  /**
+   * Passes each object's subscriptions to {@code findOwner}'s result, if that is another shard.
+   * They resume there from their positions, as they do on a new link.
+   */
+  void transferSubscriptions(Function<String, ShardSubscriptions> findOwner) {
+    Set<String> movedIds = new HashSet<>();
+    for (String objectId : List.copyOf(subscriptionsByObject.keySet())) {
+      ShardSubscriptions owner = findOwner.apply(objectId);
+      if (!owner.equals(this)) {
+        movedIds.add(objectId);
+        owner.addSubscriptions(
+            objectId, List.copyOf(requireNonNull(subscriptionsByObject.get(objectId))));
+        removeObject(objectId);
+      }
+    }
+    requests
+        .values()
+        .removeIf(subscriptions -> movedIds.contains(subscriptions.getFirst().objectId));
+  }
+
+  private void addSubscriptions(String objectId, List<Subscription> subscriptions) {
     subscriptionsByObject
-        .computeIfAbsent(subscription.objectId, _ -> new LinkedHashSet<>(2))
-        .add(subscription);
-    subscription.addEndAction(() -> removeSubscription(subscription));
+        .computeIfAbsent(objectId, _ -> new LinkedHashSet<>(2))
+        .addAll(subscriptions);
+    subscriptions.forEach(subscription -> subscription.shard = this);
     scheduleOutageCheck();
     if (link != null) {
-      sendRequest(subscription.objectId, List.of(subscription));
+      sendRequest(objectId, subscriptions);
     }
   }
 
   void openLink(Link openedLink) {
     link = openedLink;
+    resendSubscriptions(_ -> true);
+  }
 
-    subscriptionsByObject.forEach(
-        (objectId, subscriptions) -> sendRequest(objectId, List.copyOf(subscriptions)));
+  void resendSubscriptions(Predicate<String> isDropped) {
+    if (link != null) {
+      requests
+          .values()
+          .removeIf(subscriptions -> isDropped.test(subscriptions.getFirst().objectId));
+      subscriptionsByObject.forEach(
+          (objectId, subscriptions) -> {
+            if (isDropped.test(objectId)) {
+              sendRequest(objectId, List.copyOf(subscriptions));
+            }
+          });
+    }
   }
 
   void closeLink() {
@@ -132,10 +173,14 @@ final class ShardSubscriptions {
         requireNonNull(subscriptionsByObject.get(subscription.objectId));
     subscriptions.remove(subscription);
     if (subscriptions.isEmpty()) {
-      subscriptionsByObject.remove(subscription.objectId);
-      if (link != null) {
-        link.send(new GatewayMessage.Unsubscribe(subscription.objectId));
-      }
+      removeObject(subscription.objectId);
+    }
+  }
+
+  private void removeObject(String objectId) {
+    subscriptionsByObject.remove(objectId);
+    if (link != null) {
+      link.send(new GatewayMessage.Unsubscribe(objectId));
     }
   }
 

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +57,22 @@ final class ShardWatches {
     scheduleCheck();
   }
 
+  /**
+   * Passes a watch to its object's new shard, which answers with a snapshot unless it is paused.
+   */
+  void transferWatch(Watch watch, ShardWatches owner) {
+    boolean isPaused = watch.id == 0;
+    boolean isStarting = startDeadlinesNanos.containsKey(watch);
+    removeWatch(watch);
+    owner.addWatch(watch);
+    if (!isStarting) {
+      owner.markStarted(watch);
+    }
+    if (isPaused) {
+      owner.stopUpdates(watch);
+    }
+  }
+
   void markStarted(Watch watch) {
     startDeadlinesNanos.remove(watch);
   }
@@ -83,6 +100,15 @@ final class ShardWatches {
   void openLink(Link openedLink) {
     link = openedLink;
     watchesById.values().forEach(this::sendWatch);
+  }
+
+  void resendWatches(Predicate<String> isDropped) {
+    for (Watch watch : List.copyOf(watchesById.values())) {
+      if (isDropped.test(watch.objectId)) {
+        stopUpdates(watch);
+        requestUpdates(watch);
+      }
+    }
   }
 
   void closeLink() {

@@ -24,6 +24,9 @@ public final class Subscription {
 
   final String objectId;
 
+  /** Belongs to {@link ShardSubscriptions}. It changes when the object moves. */
+  @Nullable ShardSubscriptions shard;
+
   private final Role role;
   private final String subject;
   private final Subscriber subscriber;

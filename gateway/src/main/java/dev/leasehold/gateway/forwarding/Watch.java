@@ -74,6 +74,13 @@ public final class Watch {
     }
   }
 
+  void moveToShard(ShardWatches owner) {
+    if (!owner.equals(shard)) {
+      requireNonNull(shard).transferWatch(this, owner);
+      shard = owner;
+    }
+  }
+
   void acceptMessage(ViewMessage message) {
     if (message instanceof ViewMessage.End(ObjectReply.Failure failure)) {
       fail(

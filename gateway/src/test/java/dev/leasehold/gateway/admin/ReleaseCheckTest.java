@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -231,6 +232,11 @@ class ReleaseCheckTest {
     @Override
     public ShardMap getShardMap() {
       return ShardMap.createUniform(1, false);
+    }
+
+    @Override
+    public <T> T runWithStableMap(String holder, Supplier<T> operation) {
+      return operation.get();
     }
 
     @Override

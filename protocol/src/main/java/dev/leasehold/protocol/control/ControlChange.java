@@ -70,6 +70,10 @@ public sealed interface ControlChange {
   @Tag(110)
   record AssignCells(CellAssignment cells) implements ControlChange {}
 
+  /** Proposed by the leader before and after each change of the shards. */
+  @Tag(220)
+  record SetShardPlan(ShardPlan plan) implements ControlChange {}
+
   /** Proposed by the leader once every registered node supports {@code version}. */
   @Tag(20)
   record ActivateFormat(int version) implements ControlChange {}

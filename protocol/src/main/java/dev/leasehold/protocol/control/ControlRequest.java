@@ -76,4 +76,44 @@ public sealed interface ControlRequest {
   /** Answers as adding {@code release} would, and changes nothing. */
   @Tag(10)
   record CheckRelease(Release release) implements ControlRequest {}
+
+  /**
+   * Keeps the shard map from changing for {@code durationMillis}; repeat it to renew the lock.
+   * Answered with {@link ControlResponse.StableShardMap} once all shards have the same map, for
+   * which an open move is suspended. The lock is not logged, so compare that answer with the one to
+   * {@link UnlockShardMap}.
+   *
+   * @param holder completes "waiting for", in the progress of a change
+   */
+  @Tag(220)
+  record LockShardMap(long lockId, String holder, long durationMillis, LockMode mode)
+      implements ControlRequest {}
+
+  enum LockMode {
+    /** Keeps only shards from being removed, and is granted at once. */
+    KEEP_SHARDS,
+    SUSPEND_MOVES,
+    /** Aborts an open move, because the holder writes to the shards' storage. */
+    END_MOVES
+  }
+
+  /**
+   * Answered with {@link ControlResponse.StableShardMap} after a quorum has confirmed the leader.
+   */
+  @Tag(221)
+  record UnlockShardMap(long lockId) implements ControlRequest {}
+
+  /**
+   * Starts adding shards until there are {@code shardCount}. Answered, like the next two, with
+   * {@link ControlResponse.ShardProgress}.
+   */
+  @Tag(222)
+  record AddShards(int shardCount) implements ControlRequest {}
+
+  /** Starts moving the ranges of {@code shardIds} to the other shards, and then deletes them. */
+  @Tag(223)
+  record RemoveShards(List<Integer> shardIds) implements ControlRequest {}
+
+  @Tag(224)
+  record GetShardProgress() implements ControlRequest {}
 }

@@ -1,6 +1,7 @@
 package dev.leasehold.protocol.control;
 
 import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.codec.Tag;
 import dev.leasehold.protocol.release.Release;
@@ -55,5 +56,24 @@ public sealed interface ControlResponse {
    */
   @Tag(9)
   record HeartbeatAccepted(List<Integer> loadedReleases, @Nullable CellAssignment cells)
+      implements ControlResponse {}
+
+  /** Between two answers with the same {@code token}, the map has not begun to change. */
+  @Tag(220)
+  record StableShardMap(ShardMap shardMap, long token) implements ControlResponse {}
+
+  /**
+   * The state of the change of shards.
+   *
+   * @param remainingHashCount the part of {@link ShardPlan#hashCountToMove} that has not moved
+   * @param activity what the leader is doing or waiting for; null if nothing
+   * @param lastError why the latest step failed, unless one has succeeded since
+   */
+  @Tag(221)
+  record ShardProgress(
+      ShardPlan plan,
+      long remainingHashCount,
+      @Nullable String activity,
+      @Nullable String lastError)
       implements ControlResponse {}
 }

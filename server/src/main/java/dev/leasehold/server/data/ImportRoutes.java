@@ -4,6 +4,7 @@ import dev.leasehold.admin.data.DataRoute;
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.gateway.admin.ClusterAccess;
 import dev.leasehold.gateway.admin.ObjectCaller;
+import dev.leasehold.gateway.admin.ShardMapLock;
 import dev.leasehold.gateway.http.Routes;
 import dev.leasehold.object.bulk.CheckedBatch;
 import dev.leasehold.object.bulk.ImportBatch;
@@ -11,10 +12,12 @@ import dev.leasehold.object.bulk.ImportRelease;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.control.ControlChange;
+import dev.leasehold.protocol.control.ControlRequest;
 import dev.leasehold.protocol.object.ObjectRequest;
 import dev.leasehold.protocol.release.Release;
 import dev.leasehold.protocol.release.TypeManifest;
 import dev.leasehold.protocol.shard.GatewayMessage;
+import dev.leasehold.protocol.shard.ImportPhase;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.RuntimeRecord;
 import dev.leasehold.protocol.shard.ShardRequest;
@@ -118,13 +121,21 @@ final class ImportRoutes {
         routes,
         DataRoute.SET_IMPORT_PHASE,
         request -> {
+          ShardMapLock lock = createLock(request.importId());
+          if (request.phase() != ImportPhase.ENDED) {
+            lock.acquire();
+          }
           shards.sendToAllShards(request, PHASE_TIMEOUT);
+          if (request.phase() == ImportPhase.ENDED) {
+            lock.release();
+          }
           return new ShardResponse.Done();
         });
     DataRoutes.addBinaryRoute(
         routes,
         DataRoute.RENEW_IMPORT_PHASE,
         renewal -> {
+          createLock(renewal.importId()).renew();
           shards.sendToAllShards(renewal, PHASE_TIMEOUT);
           return new ShardResponse.Done();
         });
@@ -133,9 +144,17 @@ final class ImportRoutes {
         DataRoute.HOLD_IMPORT_PHASE,
         (renewal, request) -> {
           request.repeatUntilDisconnected(
-              RENEWAL_INTERVAL, () -> shards.notifyAllShards(renewal, RENEWAL_INTERVAL));
+              RENEWAL_INTERVAL,
+              () -> {
+                createLock(renewal.importId()).renew();
+                shards.notifyAllShards(renewal, RENEWAL_INTERVAL);
+              });
           return new ShardResponse.Done();
         });
+  }
+
+  private ShardMapLock createLock(long importId) {
+    return new ShardMapLock(control, importId, "an import", ControlRequest.LockMode.END_MOVES);
   }
 
   private ShardResponse.Done reserveHolders(ShardRequest.ReserveHolders request) {

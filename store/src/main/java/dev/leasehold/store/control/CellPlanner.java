@@ -65,6 +65,26 @@ public final class CellPlanner {
         : new CellAssignment(previous.version() + 1, members);
   }
 
+  /**
+   * Returns {@code next} with each worker also in its previous cells among {@code shardIds}, or
+   * {@code previous} if that changes nothing. While ranges move, a source still needs its workers.
+   */
+  static CellAssignment keepPreviousShards(
+      CellAssignment previous, CellAssignment next, List<Integer> shardIds) {
+    Map<String, List<Integer>> previousShardIds =
+        previous.members().stream().collect(Collectors.toMap(Member::name, Member::shardIds));
+    List<Member> members = new ArrayList<>();
+    for (Member member : next.members()) {
+      Set<Integer> served = new TreeSet<>(previousShardIds.getOrDefault(member.name(), List.of()));
+      served.retainAll(shardIds);
+      served.addAll(member.shardIds());
+      members.add(new Member(member.name(), member.zone(), List.copyOf(served)));
+    }
+    return members.equals(previous.members())
+        ? previous
+        : new CellAssignment(previous.version() + 1, members);
+  }
+
   private void addWorker(String name, @Nullable String zone, List<Integer> previousShardIds) {
     Worker worker = new Worker(name, zone, new TreeSet<>());
     workers.add(worker);

@@ -1,7 +1,6 @@
 package dev.leasehold.store.control;
 
 import dev.leasehold.protocol.ErrorCode;
-import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.auth.Role;
 import dev.leasehold.protocol.auth.TokenKey;
 import dev.leasehold.protocol.codec.DecodingException;
@@ -9,6 +8,7 @@ import dev.leasehold.protocol.control.CellAssignment;
 import dev.leasehold.protocol.control.ControlChange;
 import dev.leasehold.protocol.control.ControlRequest;
 import dev.leasehold.protocol.control.ControlResponse;
+import dev.leasehold.protocol.control.ShardPlan;
 import dev.leasehold.protocol.release.Release;
 import dev.leasehold.protocol.shard.LinkMessage;
 import dev.leasehold.protocol.shard.Message;
@@ -26,6 +26,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** Serves {@link ControlRequest}s for one term. */
@@ -47,7 +48,7 @@ final class ControlLeader implements Leader {
   private final SettingsPublisher publisher;
   private final NodeMonitor monitor;
   private final CommandRelay relay;
-  private final ShardMap shardMap;
+  private final ShardController shards;
   private final CellMembers cellMembers;
   private final Set<ClientSession> sessions = new LinkedHashSet<>();
 
@@ -72,8 +73,7 @@ final class ControlLeader implements Leader {
 
   private final List<Runnable> deferredRequests = new ArrayList<>();
 
-  ControlLeader(
-      ControlStateMachine machine, ReplicatedLog log, ClusterRouter router, ShardMap shardMap) {
+  ControlLeader(ControlStateMachine machine, ReplicatedLog log, ClusterRouter router) {
     this.machine = machine;
     this.state = machine.getState();
     this.log = log;
@@ -82,13 +82,21 @@ final class ControlLeader implements Leader {
     this.publisher =
         new SettingsPublisher(
             router,
-            shardMap,
             newer -> {
               awaitShardSettings();
               proposeOwnChange(new ControlChange.AdoptSettings(newer, loop.getTimeMillis()));
             });
     this.monitor = new NodeMonitor(router, machine.getNodes(), machine::getCells, sessions);
-    this.shardMap = shardMap;
+    this.shards =
+        new ShardController(
+            machine,
+            router,
+            publisher,
+            change -> {
+              CompletableFuture<ControlResponse> result = new CompletableFuture<>();
+              proposeChange(new ControlRequest.Change(random.nextLong(), change), result::complete);
+              return result.thenRun(() -> {});
+            });
     this.cellMembers = new CellMembers(loop.getNanoTime());
     this.relay = new CommandRelay(loop);
     this.graceDeadlineNanos = loop.getNanoTime() + HEARTBEAT_GRACE_PERIOD.toNanos();
@@ -102,6 +110,7 @@ final class ControlLeader implements Leader {
     if (state.getConfiguration().tokenKeys().isEmpty()) {
       proposeOwnChange(new ControlChange.AddTokenKey(TokenKey.generate(Role.ADMIN)));
     }
+    shards.start();
     runMaintenance();
   }
 
@@ -111,6 +120,7 @@ final class ControlLeader implements Leader {
     isDataLossAccepted = machine.isDataLossAccepted();
     if (isDataLossAccepted && !wasAccepted) {
       isRecordingLoss = true;
+      shards.requestRepair();
       proposeChange(
           new ControlRequest.Change(
               random.nextLong(), new ControlChange.RecordDataLoss(loop.getTimeMillis())),
@@ -171,6 +181,7 @@ final class ControlLeader implements Leader {
     isStopped = true;
     machine.detachLeader();
     publisher.stop();
+    shards.stop();
     relay.stop();
     router.close();
   }
@@ -192,6 +203,7 @@ final class ControlLeader implements Leader {
           ControlChange.AssignCells _,
           ControlChange.RecordDataLoss _,
           ControlChange.RepublishSettings _,
+          ControlChange.SetShardPlan _,
           ControlChange.RemoveTokenKey _ ->
           responder.accept(result);
       case ControlChange.UpdateNodes update -> {
@@ -227,6 +239,13 @@ final class ControlLeader implements Leader {
               () ->
                   responder.accept(
                       new ControlResponse.EntryPage(machine.readEntries(read.afterKey()))));
+      case ControlRequest.LockShardMap lock -> shards.lockShardMap(lock, responder);
+      case ControlRequest.UnlockShardMap(long lockId) ->
+          log.confirmLeadership(() -> responder.accept(shards.unlockShardMap(lockId)));
+      case ControlRequest.AddShards _, ControlRequest.RemoveShards _ ->
+          shards.resizeCluster(request, responder);
+      case ControlRequest.GetShardProgress _ ->
+          log.confirmLeadership(() -> responder.accept(shards.getProgress()));
       case ControlRequest.ListNodes _ ->
           runAfterGracePeriod(() -> responder.accept(monitor.listNodes()));
       case ControlRequest.RunOnNodes run ->
@@ -290,12 +309,18 @@ final class ControlLeader implements Leader {
 
   private void assignCells() {
     if (loop.getNanoTime() - graceDeadlineNanos >= 0) {
+      ShardPlan plan = shards.getPlan();
       CellAssignment cells =
           cellMembers.planCells(
               machine.getCells(),
-              shardMap.getShardIds(),
+              plan.listFinalShardIds(),
               monitor.listRunningWorkers(),
               loop.getNanoTime());
+      if (plan.isResizing()) {
+        cells =
+            CellPlanner.keepPreviousShards(
+                machine.getCells(), cells, plan.shardMap().getShardIds());
+      }
       if (cells.version() != machine.getCells().version()) {
         proposeOwnChange(new ControlChange.AssignCells(cells));
       }

@@ -15,6 +15,7 @@ import dev.leasehold.protocol.control.ControlRequest;
 import dev.leasehold.protocol.control.ControlResponse;
 import dev.leasehold.protocol.control.NodeInfo;
 import dev.leasehold.protocol.control.ReleaseSummary;
+import dev.leasehold.protocol.control.ShardPlan;
 import dev.leasehold.protocol.release.Release;
 import dev.leasehold.protocol.shard.LinkMessage;
 import dev.leasehold.protocol.shard.ShardResponse;
@@ -41,8 +42,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One replica of the control group: releases, world settings, token keys and the node registry.
  *
- * <p>Storage has one key for the {@link ControlState}, one for the registry and cells, and one per
- * release. A release stays in memory only until a checkpoint contains it.
+ * <p>Storage has one key for the {@link ControlState}, one for the registry, cells and shard plan,
+ * and one per release. A release stays in memory only until a checkpoint contains it.
  */
 public final class ControlStateMachine implements StateMachine {
   private static final byte[] STATE_KEY = {'C'};
@@ -51,9 +52,12 @@ public final class ControlStateMachine implements StateMachine {
   private static final Codec<Release> RELEASE_CODEC = Codec.of(Release.class);
   private static final Codec<NodeTable> NODES_CODEC = Codec.of(NodeTable.class);
 
-  private record NodeTable(Map<String, NodeInfo> nodes, @Added @Nullable CellAssignment cells) {}
+  private record NodeTable(
+      Map<String, NodeInfo> nodes,
+      @Added @Nullable CellAssignment cells,
+      @Added @Nullable ShardPlan shardPlan) {}
 
-  private final ShardMap shardMap;
+  private final ShardHosts hosts;
   private final Supplier<ClusterRouter> routerFactory;
   private final BooleanSupplier isDataLossAccepted;
   private final ControlState state;
@@ -64,18 +68,31 @@ public final class ControlStateMachine implements StateMachine {
   private final TreeMap<Integer, List<Release.ReplacedVersion>> derivedVersions = new TreeMap<>();
 
   private CellAssignment cells = CellAssignment.EMPTY;
+
+  /** Null until the shards first change. A backup omits it, because its manifest has the map. */
+  private @Nullable ShardPlan shardPlan;
+
   private StorageView view;
   private boolean isDirty;
   private @Nullable ControlLeader leader;
 
-  /** {@code routerFactory} returns a new router, not yet started, on the group's loop. */
+  /** Creates a replica without a store node, whose cluster can gain no shard. */
   public ControlStateMachine(
       ShardMap shardMap,
       Supplier<ClusterRouter> routerFactory,
       BooleanSupplier isDataLossAccepted,
       StorageView view) {
+    this(new FixedShardHosts(shardMap), routerFactory, isDataLossAccepted, view);
+  }
+
+  /** {@code routerFactory} returns a new router, not yet started, on the group's loop. */
+  public ControlStateMachine(
+      ShardHosts hosts,
+      Supplier<ClusterRouter> routerFactory,
+      BooleanSupplier isDataLossAccepted,
+      StorageView view) {
     this.isDataLossAccepted = isDataLossAccepted;
-    this.shardMap = shardMap;
+    this.hosts = hosts;
     this.routerFactory = routerFactory;
     this.view = view;
     byte[] savedState = view.get(STATE_KEY);
@@ -85,6 +102,7 @@ public final class ControlStateMachine implements StateMachine {
       NodeTable table = NODES_CODEC.decode(savedNodes);
       nodes.putAll(table.nodes());
       cells = requireNonNullElse(table.cells(), cells);
+      shardPlan = table.shardPlan();
     }
   }
 
@@ -127,7 +145,8 @@ public final class ControlStateMachine implements StateMachine {
       result = applyChange(request.change());
       isDirty = true;
       if (!(request.change() instanceof ControlChange.UpdateNodes
-          || request.change() instanceof ControlChange.AssignCells)) {
+          || request.change() instanceof ControlChange.AssignCells
+          || request.change() instanceof ControlChange.SetShardPlan)) {
         state.saveResult(request.changeId(), result);
       }
     }
@@ -169,6 +188,10 @@ public final class ControlStateMachine implements StateMachine {
         cells = assign.cells();
         yield new ControlResponse.Done();
       }
+      case ControlChange.SetShardPlan set -> {
+        shardPlan = set.plan();
+        yield new ControlResponse.Done();
+      }
       case ControlChange.UpdateNodes update -> {
         update.removedNames().forEach(nodes::remove);
         update.nodes().forEach(node -> nodes.put(node.name(), node));
@@ -207,7 +230,7 @@ public final class ControlStateMachine implements StateMachine {
       entries.add(new ShardResponse.StorageEntry(STATE_KEY, state.encode()));
       entries.add(
           new ShardResponse.StorageEntry(
-              NODES_KEY, NODES_CODEC.encode(new NodeTable(nodes, cells))));
+              NODES_KEY, NODES_CODEC.encode(new NodeTable(nodes, cells, shardPlan))));
       releases.forEach(release -> entries.add(toEntry(release)));
       isDirty = false;
     }
@@ -247,7 +270,7 @@ public final class ControlStateMachine implements StateMachine {
 
   @Override
   public Leader startLeader(ReplicatedLog log) {
-    leader = new ControlLeader(this, log, routerFactory.get(), shardMap);
+    leader = new ControlLeader(this, log, routerFactory.get());
     leader.start();
     return leader;
   }
@@ -267,6 +290,14 @@ public final class ControlStateMachine implements StateMachine {
 
   ControlState getState() {
     return state;
+  }
+
+  ShardHosts getHosts() {
+    return hosts;
+  }
+
+  @Nullable ShardPlan findShardPlan() {
+    return shardPlan;
   }
 
   CellAssignment getCells() {

@@ -1,14 +1,16 @@
 package dev.leasehold.store.control;
 
-import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.protocol.shard.WorldSettings;
 import dev.leasehold.transport.ClusterRouter;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Arrays;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** Copies the world settings into every shard's log, and retries until each has committed them. */
@@ -19,25 +21,40 @@ final class SettingsPublisher {
   private record Waiter(long version, Runnable callback) {}
 
   private final ClusterRouter router;
-  private final long[] committedVersions;
+
+  /** By shard ID. */
+  private final Map<Integer, Long> committedVersions = new TreeMap<>();
+
   private final Consumer<WorldSettings> newerSettingsListener;
   private final Deque<Waiter> waiters = new ArrayDeque<>();
   private WorldSettings settings = WorldSettings.INITIAL;
   private boolean isStopped;
 
-  SettingsPublisher(
-      ClusterRouter router, ShardMap shardMap, Consumer<WorldSettings> newerSettingsListener) {
+  SettingsPublisher(ClusterRouter router, Consumer<WorldSettings> newerSettingsListener) {
     this.newerSettingsListener = newerSettingsListener;
     this.router = router;
-    this.committedVersions = new long[shardMap.getShardIdLimit()];
+  }
+
+  /** Sends the settings to the shards that are new, and stops waiting for those that are gone. */
+  void setShards(Set<Integer> shardIds) {
+    committedVersions.keySet().retainAll(shardIds);
+    for (int shardId : shardIds) {
+      if (committedVersions.putIfAbsent(shardId, 0L) == null && settings.version() > 0) {
+        sendSettings(shardId, settings);
+      }
+    }
+    releaseWaiters();
+  }
+
+  /** Returns whether every shard has the settings last published. */
+  boolean isCommitted() {
+    return Collections.min(committedVersions.values()) >= settings.version();
   }
 
   void publishSettings(WorldSettings latest) {
     if (latest.version() > settings.version()) {
       settings = latest;
-      for (int shardId = 0; shardId < committedVersions.length; shardId++) {
-        sendSettings(shardId, latest);
-      }
+      committedVersions.keySet().forEach(shardId -> sendSettings(shardId, latest));
     }
   }
 
@@ -53,7 +70,9 @@ final class SettingsPublisher {
   }
 
   private void sendSettings(int shardId, WorldSettings sent) {
-    if (isStopped || sent.version() < settings.version()) {
+    if (isStopped
+        || sent.version() < settings.version()
+        || !committedVersions.containsKey(shardId)) {
       return;
     }
     router
@@ -61,7 +80,8 @@ final class SettingsPublisher {
         .whenComplete(
             (response, _) -> {
               if (response instanceof ShardResponse.Done) {
-                committedVersions[shardId] = Math.max(committedVersions[shardId], sent.version());
+                committedVersions.computeIfPresent(
+                    shardId, (_, version) -> Math.max(version, sent.version()));
                 releaseWaiters();
               } else {
                 if (response instanceof ShardResponse.NewerSettings(WorldSettings newer)
@@ -75,7 +95,7 @@ final class SettingsPublisher {
   }
 
   private void releaseWaiters() {
-    long committedVersion = Arrays.stream(committedVersions).min().orElseThrow();
+    long committedVersion = Collections.min(committedVersions.values());
     while (!waiters.isEmpty() && waiters.getFirst().version() <= committedVersion) {
       waiters.removeFirst().callback().run();
     }

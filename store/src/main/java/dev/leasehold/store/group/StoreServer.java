@@ -59,6 +59,11 @@ public final class StoreServer {
         });
   }
 
+  /** Stops routing frames to a group whose replica is closed. */
+  public void removeGroup(int groupId) {
+    loop.execute(() -> groups.remove(groupId));
+  }
+
   /** Tells all clients the addresses of the cluster's store nodes. */
   public void setStoreAddresses(List<String> storeAddresses) {
     loop.execute(() -> sendWelcome(welcome.shardMap(), storeAddresses));

@@ -1,5 +1,6 @@
 package dev.leasehold.store.node;
 
+import dev.leasehold.protocol.control.ShardCatalog;
 import dev.leasehold.store.StoreNodeConfig;
 import dev.leasehold.store.peer.PeerMessage.NodeStatus;
 import java.io.IOException;
@@ -36,9 +37,11 @@ final class ClusterAdmission {
    * Returns whether {@code peer} is in this cluster. A node that is not serving stops if most
    * configured nodes are not.
    */
-  boolean admitPeer(NodeStatus peer, boolean isServing) {
+  boolean admitPeer(NodeStatus peer, ShardCatalog localCatalog, boolean isServing) {
     if (peer.clusterId().equals(config.clusterId())
-        && peer.shardMap().getShardCount() == config.shardCount()
+        && (peer.catalog().entries().size() == config.shardCount()
+            || !peer.catalog().isInitial()
+            || !localCatalog.isInitial())
         && !peer.name().equals(config.name())) {
       refusedNames.remove(peer.name());
       return true;
@@ -50,7 +53,7 @@ final class ClusterAdmission {
                   peer.name(),
                   peer.address(),
                   peer.clusterId(),
-                  peer.shardMap().getShardCount(),
+                  peer.catalog().entries().size(),
                   config.name(),
                   config.clusterId(),
                   config.shardCount());

@@ -6,12 +6,14 @@ import dev.leasehold.protocol.FormatVersions;
 import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.codec.Added;
 import dev.leasehold.protocol.codec.Codec;
+import dev.leasehold.protocol.control.ShardCatalog;
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.store.StoreNodeConfig;
 import dev.leasehold.store.group.StorageWriter;
 import dev.leasehold.store.peer.ReplicaId;
 import dev.leasehold.store.peer.StoreMember;
 import dev.leasehold.store.replication.ReplicaFiles;
+import dev.leasehold.store.shard.state.ShardMetadata;
 import dev.leasehold.store.storage.CorruptDataException;
 import dev.leasehold.store.storage.DatabaseOptions;
 import dev.leasehold.store.storage.DurableFiles;
@@ -68,6 +70,7 @@ public final class DataDirectory implements AutoCloseable {
   private volatile boolean isDataLossAccepted;
   private volatile long directoryId;
   private final AtomicReference<ShardMap> shardMap;
+  private final GroupDirectories groups;
 
   record Identity(
       String clusterId,
@@ -96,9 +99,12 @@ public final class DataDirectory implements AutoCloseable {
     this.lock = lock;
     corruptCopies = new CorruptCopies(root.resolve("corrupt"));
     Identity identity = readIdentity(root);
+    GroupDirectories savedGroups =
+        new GroupDirectories(root.resolve(GROUPS_DIRECTORY), config.shardCount());
     if (identity != null
         && !(identity.clusterId().equals(config.clusterId())
-            && identity.shardCount() == config.shardCount()
+            && (identity.shardCount() == config.shardCount()
+                || !savedGroups.getCatalog().isInitial())
             && identity.nodeName().equals(config.name()))) {
       throw new IOException(
           "%s belongs to node %s of cluster %s with %d shards, not to node %s of cluster %s with %d shards"
@@ -127,6 +133,7 @@ public final class DataDirectory implements AutoCloseable {
       directoryId = readDirectoryId(root);
     }
     shardMap = new AtomicReference<>(readShardMap());
+    groups = savedGroups;
     savedMembers = identity == null ? List.of() : readHeapSizes(identity.members());
     if (identity != null) {
       if (identity.formatVersion() > versions.getLatestVersion()) {
@@ -266,7 +273,10 @@ public final class DataDirectory implements AutoCloseable {
     return identity == null ? List.of() : identity.members();
   }
 
-  /** Returns the directory of a replica of the stopped node in {@code root}. */
+  /**
+   * Returns the directory of a replica of one of the first groups of the stopped node in {@code
+   * root}.
+   */
   public static Path resolveReplicaDirectory(Path root, int groupId) {
     return root.resolve(GROUPS_DIRECTORY).resolve(formatGroupName(groupId));
   }
@@ -274,6 +284,28 @@ public final class DataDirectory implements AutoCloseable {
   /** Returns the latest map that this node knows. Thread-safe. */
   public ShardMap getShardMap() {
     return requireNonNull(shardMap.get());
+  }
+
+  /** Returns the catalog that this node has saved. Thread-safe. */
+  public ShardCatalog getCatalog() {
+    return groups.getCatalog();
+  }
+
+  /** Saves {@code catalog}. The replicas of the shards that it lacks must be closed. */
+  synchronized void saveCatalog(ShardCatalog catalog) throws IOException {
+    // A sole node refuses to start if its map has a shard without a replica.
+    if (Files.exists(root.resolve(GROUPS_DIRECTORY))) {
+      writeShardMap(root.resolve(GROUPS_DIRECTORY));
+    }
+    groups.saveCatalog(catalog);
+  }
+
+  /** Deletes the replicas of the shards that the saved catalog lacks. */
+  void deleteObsoleteReplicas() throws IOException {
+    for (Path replica : groups.listObsoleteDirectories()) {
+      deleteReplica(replica);
+      LOGGER.info("Deleted {}, whose shard was removed", replica);
+    }
   }
 
   private static long readDirectoryId(Path root) throws IOException {
@@ -406,6 +438,7 @@ public final class DataDirectory implements AutoCloseable {
       throw new IOException(root + " already holds a cluster's data");
     }
     shardMap.set(initialMap);
+    groups.saveCatalog(ShardCatalog.createInitial(initialMap));
     Path staging = createTemporaryDirectory(root);
     ReplicaPlacement placement = new ReplicaPlacement(getShardMap().listGroupIds(), members);
     for (int groupId : getShardMap().listGroupIds()) {
@@ -415,17 +448,32 @@ public final class DataDirectory implements AutoCloseable {
       }
       ReplicaFiles.seedReplica(
           staging.resolve(formatGroupName(groupId)),
-          voters.stream()
-              .map(
-                  name ->
-                      name.equals(config.name())
-                          ? new ReplicaId(name, directoryId)
-                          : ReplicaId.createPlaceholder(name))
-              .toList(),
+          listFirstVoters(voters),
           options,
           writer -> initialState.accept(groupId, writer));
     }
     publishGroups(staging, members);
+  }
+
+  /** Atomically creates the first replica of a new shard, which owns no range yet. */
+  void seedShard(ShardCatalog.Entry entry, DatabaseOptions options) throws IOException {
+    Path staging = createTemporaryDirectory(root);
+    ReplicaFiles.seedReplica(
+        staging,
+        listFirstVoters(entry.seedNames()),
+        options,
+        ShardMetadata.createInitial(getShardMap())::writeTo);
+    DurableFiles.moveAtomically(staging, getReplicaDirectory(entry.shardId()));
+  }
+
+  private List<ReplicaId> listFirstVoters(List<String> names) {
+    return names.stream()
+        .map(
+            name ->
+                name.equals(config.name())
+                    ? new ReplicaId(name, directoryId)
+                    : ReplicaId.createPlaceholder(name))
+        .toList();
   }
 
   private void publishGroups(Path staging, List<StoreMember> members) throws IOException {
@@ -438,6 +486,7 @@ public final class DataDirectory implements AutoCloseable {
 
   private void writeIdentity(Path directory, List<StoreMember> members) throws IOException {
     writeShardMap(directory);
+    groups.writeCatalog(directory);
     DurableFiles.writeChecked(
         directory.resolve(HEAP_SIZES_FILE),
         HEAP_SIZES_CODEC.encode(
@@ -461,15 +510,14 @@ public final class DataDirectory implements AutoCloseable {
   }
 
   Path getReplicaDirectory(int groupId) {
-    return resolveReplicaDirectory(root, groupId);
+    return groups.getDirectory(groupId);
   }
 
   /** Deletes a closed replica, leaving all of it or none after a crash. */
-  void deleteReplica(int groupId) throws IOException {
-    if (Files.exists(getReplicaDirectory(groupId))) {
+  void deleteReplica(Path replica) throws IOException {
+    if (Files.exists(replica)) {
       Path deletionDirectory = createTemporaryDirectory(root);
-      DurableFiles.moveAtomically(
-          getReplicaDirectory(groupId), deletionDirectory.resolve("replica"));
+      DurableFiles.moveAtomically(replica, deletionDirectory.resolve("replica"));
       DurableFiles.deleteRecursively(deletionDirectory);
     }
   }

@@ -10,23 +10,17 @@ final class LeaderStability {
   /** A leader that cannot commit for 1.5 s is no longer current. */
   private static final long MIN_DURATION_NANOS = 3_000_000_000L;
 
-  private final List<Integer> groupIds;
-
-  /** The terms of the leaders in the order of {@link #groupIds}; empty unless all have one. */
+  /** The terms of the leaders in the order of their group IDs; empty unless all have one. */
   private List<Long> terms = List.of();
 
   private long startNanos;
-
-  LeaderStability(List<Integer> groupIds) {
-    this.groupIds = groupIds;
-  }
 
   void reset() {
     terms = List.of();
   }
 
   /** Returns whether the calls of the last 3 s have found the same current leaders. */
-  boolean checkLeaders(List<NodeStatus> nodes, long nowNanos) {
+  boolean checkLeaders(List<Integer> groupIds, List<NodeStatus> nodes, long nowNanos) {
     List<Long> latestTerms = new ArrayList<>();
     for (int groupId : groupIds) {
       ReplicaStatus leader = ReplicaStatus.findLeader(nodes, groupId);

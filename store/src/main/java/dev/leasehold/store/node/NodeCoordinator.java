@@ -2,10 +2,10 @@ package dev.leasehold.store.node;
 
 import com.alipay.sofa.jraft.error.RaftError;
 import com.google.protobuf.Message;
-import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.protocol.shard.LinkMessage;
 import dev.leasehold.store.StoreNodeConfig;
+import dev.leasehold.store.control.ShardHosts;
 import dev.leasehold.store.group.GroupHost;
 import dev.leasehold.store.group.StoreServer;
 import dev.leasehold.store.peer.DiskStatus;
@@ -28,12 +28,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,9 +68,10 @@ public final class NodeCoordinator implements PeerTransport.Handler {
   private final MembershipWriter membershipWriter;
   private final PlacementTracker tracker;
   private final ReplicaReconciler reconciler;
-  private final Map<Integer, ReplicaSupervisor> supervisors = new TreeMap<>();
+  private final LocalGroups groups;
+  private final Map<Integer, ReplicaSupervisor> supervisors;
 
-  private final LeaderStability leaderStability;
+  private final LeaderStability leaderStability = new LeaderStability();
   private Reachability reachability = Reachability.NONE;
   private volatile List<StoreMember> placedMembers = List.of();
   private List<String> announcedAddresses = List.of();
@@ -79,9 +79,8 @@ public final class NodeCoordinator implements PeerTransport.Handler {
   /** The address that a peer last listed for this node's name. */
   private String reportedAddress;
 
-  private final AtomicLong announcedMapVersion = new AtomicLong();
   private volatile int hostedShardCount = 1;
-  private volatile boolean hadReplicaAtStart;
+  private volatile boolean knowsItsReplicas;
   private volatile boolean isStopped;
   private volatile boolean isReady;
 
@@ -118,7 +117,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
             new SnapshotCopyPacer());
     membership = new Membership(config, heapBytes, directory.getSavedMembers());
     directory.getLostNames().forEach(membership::removeMember);
-    leaderStability = new LeaderStability(directory.getShardMap().listGroupIds());
+
     admission = new ClusterAdmission(config, fatalErrorHandler);
     incarnations =
         new Incarnations(config.name(), directory.readIncarnations(), loop.getNanoTime());
@@ -126,6 +125,8 @@ public final class NodeCoordinator implements PeerTransport.Handler {
         new MembershipWriter(config, directory, context, membership, admission, fatalErrorHandler);
     tracker = new PlacementTracker(directory.getShardMap().listGroupIds(), loop.getNanoTime());
     reconciler = new ReplicaReconciler(config.name(), transport, tracker);
+    groups = new LocalGroups(directory, context, tracker, metrics, servers, fatalErrorHandler);
+    supervisors = groups.getSupervisors();
   }
 
   /** Returns the number of shard replicas that share this node's budgets, or 1. Thread-safe. */
@@ -169,24 +170,17 @@ public final class NodeCoordinator implements PeerTransport.Handler {
     groupDisks.put(replica.groupId(), getLocalDisk().limitToMajority(peers, voterCount));
   }
 
-  /** Registers the groups. Call it once, from any thread, before accepting peers. */
-  public void addGroups(List<GroupHost> hosts) {
-    for (GroupHost host : hosts) {
-      ReplicaSupervisor supervisor =
-          new ReplicaSupervisor(context, host, directory, fatalErrorHandler);
-      supervisors.put(host.getGroupId(), supervisor);
-      hadReplicaAtStart = supervisors.values().stream().anyMatch(ReplicaSupervisor::isAssigned);
-    }
+  /**
+   * Registers the groups, now and whenever a shard is added. Call it once, from any thread, before
+   * accepting peers.
+   */
+  public void addGroups(IntFunction<GroupHost> hostFactory) {
+    groups.start(hostFactory);
+    knowsItsReplicas = supervisors.values().stream().anyMatch(ReplicaSupervisor::isAssigned);
   }
 
-  /** Saves and announces {@code shardMap} if it is later than this node's. Thread-safe. */
-  public void adoptShardMap(ShardMap shardMap) {
-    if (directory.tryRaiseShardMap(shardMap)) {
-      context.blockingExecutor().execute(directory::saveShardMap);
-    }
-    if (announcedMapVersion.getAndAccumulate(shardMap.version(), Math::max) < shardMap.version()) {
-      servers.forEach(server -> server.updateShardMap(shardMap));
-    }
+  public ShardHosts getShardHosts() {
+    return groups;
   }
 
   /** Starts joining the cluster and opening replicas. Thread-safe. */
@@ -259,12 +253,20 @@ public final class NodeCoordinator implements PeerTransport.Handler {
         incarnations.getLocalNumber(),
         incarnations.listIncarnations(transport::findStatus),
         directory.getDirectoryId(),
-        transport.listRoundTrips());
+        transport.listRoundTrips(),
+        groups.getAppliedCatalog());
   }
 
   @Override
   public boolean acceptStatus(NodeStatus status) {
-    if (!admission.admitPeer(status, isReady) || directory.getLostNames().contains(status.name())) {
+    if (!admission.admitPeer(status, groups.getCatalog(), isReady)
+        || directory.getLostNames().contains(status.name())) {
+      return false;
+    }
+    groups.adoptShardMap(status.shardMap());
+    groups.adoptCatalog(status.catalog());
+    if (status.catalog().conflictsWith(groups.getAppliedCatalog())) {
+      // One of the nodes has yet to close the replica of a deleted shard, whose ID is in use again.
       return false;
     }
     if (stopIfReplaced(status) || isReplaced(status)) {
@@ -295,7 +297,6 @@ public final class NodeCoordinator implements PeerTransport.Handler {
     }
     membership.setAddress(status.name(), status.address());
     membership.mergeMembers(status.members());
-    adoptShardMap(status.shardMap());
     return true;
   }
 
@@ -330,7 +331,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
   }
 
   private List<List<String>> listReplicaNames() {
-    List<Integer> groupIds = directory.getShardMap().listGroupIds();
+    List<Integer> groupIds = groups.listGroupIds();
     tracker.updatePlacement(
         groupIds, membership.listMembers(), transport.listStatuses(), loop.getNanoTime());
     return groupIds.stream().map(reconciler::getTargetNames).toList();
@@ -401,7 +402,8 @@ public final class NodeCoordinator implements PeerTransport.Handler {
     Map<String, String> peerAddresses = membership.getPeerAddresses(transport::isConnected);
     diskSpace.startMeasurement();
     reachability = measureReachability();
-    adoptShardMap(directory.getShardMap());
+    groups.adoptShardMap(directory.getShardMap());
+    groups.followCatalog();
     NodeStatus status = getLocalStatus();
     stopIfReplaced(status);
     status.replicas().forEach(this::updateGroupDisk);
@@ -444,11 +446,19 @@ public final class NodeCoordinator implements PeerTransport.Handler {
 
   private boolean checkReadiness(NodeStatus status) {
     // Only the groups' configurations tell a new node which replicas it lacks.
-    boolean knowsItsReplicas =
-        hadReplicaAtStart || supervisors.keySet().stream().allMatch(tracker::hasConfiguration);
+    List<ReplicaSupervisor> created =
+        supervisors.values().stream()
+            .filter(supervisor -> !groups.isBeingCreated(supervisor.getGroupId()))
+            .toList();
+    if (groups.isCurrent()
+        && created.stream()
+            .map(ReplicaSupervisor::getGroupId)
+            .allMatch(tracker::hasConfiguration)) {
+      knowsItsReplicas = true;
+    }
     return knowsItsReplicas
         && !membership.isRemoved(config.name())
-        && supervisors.values().stream()
+        && created.stream()
             .allMatch(
                 supervisor ->
                     !supervisor.isAssigned() || status.hasReadyReplica(supervisor.getGroupId()));
@@ -461,6 +471,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
       return false;
     }
     return leaderStability.checkLeaders(
+        directory.getShardMap().listGroupIds(),
         Stream.concat(Stream.of(localStatus), transport.listStatuses().stream()).toList(),
         loop.getNanoTime());
   }
@@ -476,12 +487,17 @@ public final class NodeCoordinator implements PeerTransport.Handler {
   private void updatePlacement(NodeStatus localStatus) {
     List<StoreMember> members = membership.listMembers();
     tracker.updatePlacement(
-        directory.getShardMap().listGroupIds(),
+        groups.listGroupIds(),
         members,
         Stream.concat(Stream.of(localStatus), transport.listStatuses().stream()).toList(),
         loop.getNanoTime());
+    groups.seedNewShards();
     for (ReplicaSupervisor supervisor : supervisors.values()) {
-      reconciler.assignTargetReplica(supervisor);
+      // An empty replica would keep the first one from being created here.
+      if (!groups.isBeingCreated(supervisor.getGroupId())
+          || tracker.hasConfiguration(supervisor.getGroupId())) {
+        reconciler.assignTargetReplica(supervisor);
+      }
       metrics.updateGroup(supervisor, reconciler.getTargetNames(supervisor.getGroupId()).size());
     }
     hostedShardCount =
@@ -518,6 +534,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
     CompletableFuture.runAsync(() -> isStopped = true, loop).join();
     isReady = false;
     membershipWriter.awaitWrite();
+    groups.awaitWrite();
     for (ReplicaSupervisor supervisor : supervisors.values()) {
       supervisor.closeReplica();
     }

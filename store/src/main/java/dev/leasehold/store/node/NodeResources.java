@@ -1,12 +1,16 @@
 package dev.leasehold.store.node;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.store.storage.DatabaseOptions;
 import dev.leasehold.transport.netty.NettyEventLoop;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.SynchronousQueue;
@@ -14,6 +18,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,10 +40,38 @@ public final class NodeResources implements AutoCloseable {
   private final NettyEventLoop leaseLoop;
   private final NettyEventLoop controlLoop;
   private final List<NettyEventLoop> clientLoops;
-  private final List<NettyEventLoop> channelLoops;
-  private final List<NettyEventLoop> groupLoops = new ArrayList<>();
+  private final LoopPool channelLoops;
+  private final LoopPool groupLoops;
   private final ThreadPoolExecutor blockingExecutor;
   private final ThreadPoolExecutor readExecutor;
+
+  /** Loops that start when a shard first needs them, at the sequencer's priority. */
+  private static final class LoopPool {
+    private final int maxCount;
+    private final IntFunction<NettyEventLoop> factory;
+    private final List<NettyEventLoop> loops = new ArrayList<>();
+    private final Map<Integer, NettyEventLoop> loopsByGroup = new HashMap<>();
+
+    LoopPool(int maxCount, IntFunction<NettyEventLoop> factory) {
+      this.maxCount = maxCount;
+      this.factory = factory;
+    }
+
+    synchronized NettyEventLoop getLoop(int groupId) {
+      if (!loopsByGroup.containsKey(groupId)) {
+        if (loops.size() < maxCount) {
+          loops.add(factory.apply(loops.size()));
+          loops.getLast().execute(NodeResources::raisePriority);
+        }
+        loopsByGroup.put(groupId, loops.get(loopsByGroup.size() % maxCount));
+      }
+      return requireNonNull(loopsByGroup.get(groupId));
+    }
+
+    synchronized List<NettyEventLoop> listLoops() {
+      return List.copyOf(loops);
+    }
+  }
 
   public NodeResources(int shardCount, Consumer<Throwable> fatalErrorHandler) {
     int processorCount = Runtime.getRuntime().availableProcessors();
@@ -62,10 +95,9 @@ public final class NodeResources implements AutoCloseable {
         };
     peerLoop = new NettyEventLoop("store-peers", fatalErrorHandler);
     leaseLoop = new NettyEventLoop("store-leases", clientErrorHandler);
-    for (int index = 0; index < Math.min(processorCount, shardCount); index++) {
-      groupLoops.add(new NettyEventLoop("store-group-" + index, errorHandler));
-    }
-    groupLoops.forEach(loop -> loop.execute(NodeResources::raisePriority));
+    groupLoops =
+        new LoopPool(
+            processorCount, index -> new NettyEventLoop("store-group-" + index, errorHandler));
     controlLoop = new NettyEventLoop("store-control", errorHandler);
     clientLoops =
         IntStream.range(0, Math.clamp(processorCount / 2, 1, CLIENT_LOOPS_PER_SHARD * shardCount))
@@ -74,12 +106,11 @@ public final class NodeResources implements AutoCloseable {
                     new NettyEventLoop(
                         "store-clients-" + index, CLIENT_WAKE_UP_INTERVAL, clientErrorHandler))
             .toList();
-    channelLoops =
-        IntStream.range(0, Math.clamp(processorCount / 4, 1, shardCount))
-            .mapToObj(index -> new NettyEventLoop("store-channels-" + index, clientErrorHandler))
-            .toList();
     // Every message to another shard waits for one of these threads, as it does for the sequencer.
-    channelLoops.forEach(loop -> loop.execute(NodeResources::raisePriority));
+    channelLoops =
+        new LoopPool(
+            Math.max(1, processorCount / 4),
+            index -> new NettyEventLoop("store-channels-" + index, clientErrorHandler));
     blockingExecutor =
         new ThreadPoolExecutor(
             0,
@@ -153,13 +184,11 @@ public final class NodeResources implements AutoCloseable {
 
   /** Returns the loop for the sockets from a group's leader to the other groups. */
   public NettyEventLoop getChannelLoop(int groupId) {
-    return channelLoops.get(groupId % channelLoops.size());
+    return channelLoops.getLoop(groupId);
   }
 
   public NettyEventLoop getGroupLoop(int groupId) {
-    return groupId == Frame.CONTROL_GROUP_ID
-        ? controlLoop
-        : groupLoops.get(groupId % groupLoops.size());
+    return groupId == Frame.CONTROL_GROUP_ID ? controlLoop : groupLoops.getLoop(groupId);
   }
 
   /** Returns the executor for the state machines' bulk reads. */
@@ -170,11 +199,11 @@ public final class NodeResources implements AutoCloseable {
   @Override
   public void close() {
     clientLoops.forEach(NettyEventLoop::close);
-    channelLoops.forEach(NettyEventLoop::close);
+    channelLoops.listLoops().forEach(NettyEventLoop::close);
     peerLoop.close();
     leaseLoop.close();
     controlLoop.close();
-    groupLoops.forEach(NettyEventLoop::close);
+    groupLoops.listLoops().forEach(NettyEventLoop::close);
     readExecutor.close();
     blockingExecutor.shutdown();
     databaseOptions.close();

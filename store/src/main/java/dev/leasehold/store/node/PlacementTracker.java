@@ -24,7 +24,7 @@ final class PlacementTracker {
   /** The time at which each node that is down was first missed. */
   private final Map<String, Long> outageStartNanos = new HashMap<>();
 
-  private ReplicaPlacement placement;
+  private volatile ReplicaPlacement placement;
   private long lastOutageNanos;
 
   PlacementTracker(List<Integer> groupIds, long nowNanos) {
@@ -32,6 +32,7 @@ final class PlacementTracker {
     placement = new ReplicaPlacement(groupIds, List.of());
   }
 
+  /** Thread-safe. */
   ReplicaPlacement getPlacement() {
     return placement;
   }
@@ -76,6 +77,11 @@ final class PlacementTracker {
     if (!inputs.equals(placement.getInputs())) {
       placement = new ReplicaPlacement(inputs);
     }
+  }
+
+  /** Forgets the configuration of a deleted group, or of an earlier one with a new group's ID. */
+  void forgetGroup(int groupId) {
+    configurations.remove(groupId);
   }
 
   /** Returns whether a node has reported where the group's replicas are. */

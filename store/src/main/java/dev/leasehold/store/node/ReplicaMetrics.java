@@ -38,8 +38,14 @@ final class ReplicaMetrics {
     targetCount = newTargetCount;
     if (supervisor.isAssigned()) {
       groupMeters.computeIfAbsent(supervisor.getGroupId(), _ -> registerMeters(supervisor));
-    } else if (groupMeters.containsKey(supervisor.getGroupId())) {
-      groupMeters.remove(supervisor.getGroupId()).forEach(registry::remove);
+    } else {
+      removeGroup(supervisor.getGroupId());
+    }
+  }
+
+  void removeGroup(int groupId) {
+    if (groupMeters.containsKey(groupId)) {
+      groupMeters.remove(groupId).forEach(registry::remove);
     }
   }
 

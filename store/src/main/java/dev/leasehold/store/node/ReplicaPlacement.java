@@ -70,8 +70,34 @@ final class ReplicaPlacement {
     return inputs;
   }
 
+  /** Returns no name for a group that the inputs lack. */
   List<String> getReplicaNames(int groupId) {
-    return Collections.unmodifiableList(requireNonNull(replicaNames.get(groupId)));
+    return Collections.unmodifiableList(replicaNames.getOrDefault(groupId, List.of()));
+  }
+
+  /** Returns the nodes for a further group. */
+  List<String> placeNewGroup(int groupId) {
+    return new ReplicaPlacement(
+            new Inputs(
+                Stream.concat(inputs.groupIds().stream(), Stream.of(groupId)).distinct().toList(),
+                inputs.members(),
+                inputs.configurations(),
+                inputs.stoppedNames(),
+                inputs.fullNames()))
+        .getReplicaNames(groupId);
+  }
+
+  /** Returns why too few nodes can take a replica of a further group, or null. */
+  @Nullable String findShortage() {
+    List<String> stopped =
+        activeMembers.keySet().stream().filter(inputs.stoppedNames()::contains).toList();
+    List<String> full =
+        activeMembers.keySet().stream().filter(inputs.fullNames()::contains).toList();
+    int availableCount = activeMembers.size() - stopped.size() - full.size();
+    return availableCount >= Math.max(1, groupSize)
+        ? null
+        : "a shard needs %d running store nodes with free disk space, but the cluster has %d (down: %s; low on disk space: %s)"
+            .formatted(groupSize, availableCount, stopped, full);
   }
 
   private void placeGroups(List<Integer> groupIds) {

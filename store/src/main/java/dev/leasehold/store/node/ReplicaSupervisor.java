@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.google.protobuf.Message;
+import dev.leasehold.protocol.control.ShardCatalog;
 import dev.leasehold.store.group.GroupHost;
 import dev.leasehold.store.peer.PeerTransport;
 import dev.leasehold.store.replication.AcknowledgementBound;
@@ -50,6 +51,7 @@ final class ReplicaSupervisor {
   private volatile boolean hasPeers;
   private final AtomicLong failureCount = new AtomicLong();
   private boolean isAssigned;
+  private boolean isRetired;
   private long lastRequestNanos = System.nanoTime();
 
   private interface Operation {
@@ -92,6 +94,14 @@ final class ReplicaSupervisor {
     isAssigned = true;
   }
 
+  /** Starts creating the group's first replica, unless another operation is in progress. */
+  void seedReplica(ShardCatalog.Entry entry) {
+    if (operation.isDone()) {
+      isAssigned = true;
+      startOperation(() -> dataDirectory.seedShard(entry, context.databaseOptions()));
+    }
+  }
+
   /** Returns the time since a leader last addressed the replica. */
   long getIdleNanos() {
     return System.nanoTime() - lastRequestNanos;
@@ -123,7 +133,7 @@ final class ReplicaSupervisor {
     }
     Replica current = replica;
     if (current == null) {
-      if (isAssigned && System.nanoTime() - nextOpenNanos >= 0) {
+      if (isAssigned && !isRetired && System.nanoTime() - nextOpenNanos >= 0) {
         startOperation(
             () ->
                 replica =
@@ -176,6 +186,12 @@ final class ReplicaSupervisor {
     return true;
   }
 
+  /** Starts closing the replica of a deleted shard for good, and returns whether it is closed. */
+  boolean retireReplica() {
+    isRetired = true;
+    return suspendReplica();
+  }
+
   /**
    * Closes the replica and deletes its files. Returns false if another operation is in progress.
    */
@@ -192,7 +208,7 @@ final class ReplicaSupervisor {
           if (current != null) {
             current.close();
           }
-          dataDirectory.deleteReplica(getGroupId());
+          dataDirectory.deleteReplica(directory);
           LOGGER.info("Deleted the replica of group {}", getGroupId());
         });
     return true;

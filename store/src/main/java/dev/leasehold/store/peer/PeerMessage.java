@@ -1,9 +1,9 @@
 package dev.leasehold.store.peer;
 
 import dev.leasehold.protocol.ShardMap;
-import dev.leasehold.protocol.codec.Added;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.codec.Tag;
+import dev.leasehold.protocol.control.ShardCatalog;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +27,7 @@ public sealed interface PeerMessage {
    * @param incarnation the number of the sending process, or 0 while it may not use {@code name}
    * @param incarnations the latest process of each node, including the sender
    * @param directoryId see {@link ReplicaId}; final once {@code hasJoined} is true
+   * @param catalog the one that the sender has saved, to which its {@code replicas} belong
    */
   @Tag(0)
   record NodeStatus(
@@ -41,12 +42,13 @@ public sealed interface PeerMessage {
       Reachability reachability,
       List<StoreMember> members,
       List<ReplicaStatus> replicas,
-      @Added @Nullable DiskStatus disk,
-      @Added boolean isDataLossAccepted,
-      @Added long incarnation,
-      @Added List<Incarnation> incarnations,
-      @Added long directoryId,
-      @Added List<RoundTrip> roundTrips)
+      @Nullable DiskStatus disk,
+      boolean isDataLossAccepted,
+      long incarnation,
+      List<Incarnation> incarnations,
+      long directoryId,
+      List<RoundTrip> roundTrips,
+      ShardCatalog catalog)
       implements PeerMessage {
     /** Creates a status of a node's first incarnation that says nothing about the disk. */
     public NodeStatus(
@@ -78,7 +80,8 @@ public sealed interface PeerMessage {
           1,
           List.of(),
           0,
-          List.of());
+          List.of(),
+          ShardCatalog.createInitial(shardMap));
     }
 
     public ReplicaId getReplicaId() {

@@ -3,6 +3,7 @@ package dev.leasehold.store.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.protocol.ShardMap;
+import dev.leasehold.protocol.control.ShardCatalog;
 import dev.leasehold.store.peer.Incarnation;
 import dev.leasehold.store.peer.PeerMessage.NodeStatus;
 import dev.leasehold.store.peer.Reachability;
@@ -35,7 +36,8 @@ class IncarnationsTest {
             1,
             List.of(predecessor),
             0,
-            List.of()),
+            List.of(),
+            ShardCatalog.createInitial(ShardMap.createUniform(1, true))),
         nowNanos);
     incarnations.claimName(
         nowNanos,

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.control.NodeRole;
+import dev.leasehold.protocol.control.ShardCatalog;
 import dev.leasehold.protocol.shard.LinkMessage;
 import dev.leasehold.store.peer.GroupConfiguration;
 import dev.leasehold.store.peer.PeerMessage.NodeStatus;
@@ -139,7 +140,8 @@ class LeaderPolicyTest {
         1,
         List.of(),
         0,
-        roundTrips);
+        roundTrips,
+        ShardCatalog.createInitial(ShardMap.createUniform(1, true)));
   }
 
   @Test

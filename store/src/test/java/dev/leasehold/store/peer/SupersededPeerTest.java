@@ -6,6 +6,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
 import dev.leasehold.protocol.ShardMap;
+import dev.leasehold.protocol.control.ShardCatalog;
 import dev.leasehold.store.peer.PeerMessage.NodeStatus;
 import dev.leasehold.transport.machine.Polling;
 import dev.leasehold.transport.machine.Ports;
@@ -45,7 +46,8 @@ class SupersededPeerTest {
               incarnation,
               List.of(),
               0,
-              List.of());
+              List.of(),
+              ShardCatalog.createInitial(ShardMap.createUniform(1, true)));
     }
 
     @Override

@@ -15,7 +15,6 @@ import dev.leasehold.protocol.control.NodeResult;
 import dev.leasehold.protocol.control.NodeRole;
 import dev.leasehold.protocol.release.Release;
 import dev.leasehold.protocol.shard.Frame;
-import dev.leasehold.protocol.shard.LinkMessage;
 import dev.leasehold.protocol.shard.Message;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
@@ -60,7 +59,6 @@ public final class ControlClient implements AutoCloseable {
   /** Those of all workers, whose objects can fail over while the control group is down. */
   private volatile List<Integer> retainedReleases = List.of();
 
-  private volatile @Nullable ShardMap shardMap;
   private volatile boolean isClosed;
   private @Nullable NodeAgent agent;
   private boolean hasLostName;
@@ -86,7 +84,7 @@ public final class ControlClient implements AutoCloseable {
 
   /** Returns the shard map. It is known once a configuration has arrived. */
   public ShardMap getShardMap() {
-    return requireNonNull(shardMap, "No store node has sent the shard map yet");
+    return requireNonNull(router.findShardMap(), "No store node has sent the shard map yet");
   }
 
   /** Returns whether the control group's leader answers the heartbeats of a registered node. */
@@ -275,13 +273,12 @@ public final class ControlClient implements AutoCloseable {
    * time. A worker that reaches a shard owns objects, which must follow a deployment.
    */
   private void readThroughShard() {
-    LinkMessage.Welcome cluster = router.getCluster();
-    if (cluster == null || isClosed) {
+    if (router.findShardMap() == null || isClosed) {
       return;
     }
-    List<Integer> shardIds = cluster.shardMap().getShardIds();
+    List<Integer> shardIds = getShardMap().getShardIds();
     int shardId = shardIds.get(missedHeartbeatCount % shardIds.size());
-    shardMap = cluster.shardMap();
+
     forwardRequest(
         shardId,
         new ControlRequest.GetConfiguration(),
@@ -341,7 +338,7 @@ public final class ControlClient implements AutoCloseable {
     public void onLinkOpened(int groupId, Link link) {
       // After a data loss, a new leader may reuse a version.
       cellVersion = 0;
-      shardMap = requireNonNull(router.getCluster()).shardMap();
+
       sendHeartbeat();
     }
 

@@ -149,7 +149,7 @@ public final class ObjectExecutor implements AutoCloseable {
             getActiveRelease(),
             "Its turn could not be stopped, so " + context.workerName() + " exited");
     return router.sendShardRequest(
-        requireNonNull(context.router().getCluster()).shardMap().getShardId(objectId),
+        requireNonNull(context.router().findShardMap()).getShardId(objectId),
         new ShardRequest.SetQuarantine(objectId, quarantine),
         FATAL_REPORT_TIMEOUT);
   }

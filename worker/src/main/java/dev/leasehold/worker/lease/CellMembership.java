@@ -1,5 +1,6 @@
 package dev.leasehold.worker.lease;
 
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.control.CellAssignment;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
@@ -67,14 +68,32 @@ public final class CellMembership {
     this.listener = listener;
     workerName = renewer.getNodeName();
     loop = renewer.getLoop();
-    renewer.runWhenConnected(
-        shardMap -> {
-          allShardIds = shardMap.getShardIds();
-          answerNanos = loop.getNanoTime();
-          servedShardIds.addAll(allShardIds.size() == 1 ? allShardIds : assignedShardIds);
-          publishShards();
-          pollShards();
-        });
+    renewer.getRouter().watchShardMap(this::followShardMap);
+  }
+
+  private void followShardMap(ShardMap shardMap) {
+    boolean isFirst = allShardIds.isEmpty();
+    if (allShardIds.equals(shardMap.getShardIds())) {
+      return;
+    }
+    allShardIds = shardMap.getShardIds();
+    servedShardIds.retainAll(allShardIds);
+    shortageStartNanos.keySet().retainAll(allShardIds);
+    updateAssignedShards();
+    servedShardIds.addAll(allShardIds.size() == 1 ? allShardIds : assignedShardIds);
+    publishShards();
+    if (isFirst) {
+      answerNanos = loop.getNanoTime();
+      pollShards();
+    }
+  }
+
+  /**
+   * The assignment and the map arrive separately, so either may have a shard that the other lacks.
+   */
+  private void updateAssignedShards() {
+    assignedShardIds =
+        assignment.listShardIds(workerName).stream().filter(allShardIds::contains).toList();
   }
 
   /** Callable from any thread. */
@@ -83,8 +102,8 @@ public final class CellMembership {
         () -> {
           assignment = latest;
           cellsByShard.clear();
-          assignedShardIds = latest.listShardIds(workerName);
-          if (!allShardIds.isEmpty() && servedShardIds.addAll(assignedShardIds)) {
+          updateAssignedShards();
+          if (servedShardIds.addAll(assignedShardIds)) {
             publishShards();
           }
         });
@@ -133,7 +152,9 @@ public final class CellMembership {
     }
     for (var count : report.countsByShard().entrySet()) {
       int shardId = count.getKey();
-      if (servedShardIds.contains(shardId) || count.getValue() >= getRequiredCount(shardId)) {
+      if (servedShardIds.contains(shardId)
+          || !allShardIds.contains(shardId)
+          || count.getValue() >= getRequiredCount(shardId)) {
         shortageStartNanos.remove(shardId);
       } else if (isNextSubstitute(shardId)) {
         LOGGER.info(

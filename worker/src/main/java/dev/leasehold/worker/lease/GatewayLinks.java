@@ -1,5 +1,7 @@
 package dev.leasehold.worker.lease;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.leasehold.protocol.control.NodeRole;
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.protocol.shard.WorkerMessage;
@@ -29,7 +31,9 @@ public final class GatewayLinks implements ShardLinks {
   private final AtomicReferenceArray<@Nullable RegistrationLease> leases =
       new AtomicReferenceArray<>(Frame.MAX_SHARD_COUNT);
   private final List<ClusterRouter> routers = new ArrayList<>();
-  private List<Integer> allShardIds = List.of();
+
+  /** Null until the first map has arrived. */
+  private volatile @Nullable Set<Integer> allShardIds;
 
   /** Selected also without clients. */
   private volatile IntPredicate permanentShards;
@@ -43,11 +47,13 @@ public final class GatewayLinks implements ShardLinks {
     this.renewer = renewer;
     loop = renewer.getLoop();
     permanentShards = _ -> renewer.getRole() == NodeRole.GATEWAY;
-    renewer.runWhenConnected(
-        shardMap -> {
-          allShardIds = shardMap.getShardIds();
-          updateSelection();
-        });
+    renewer
+        .getRouter()
+        .watchShardMap(
+            shardMap -> {
+              allShardIds = Set.copyOf(shardMap.getShardIds());
+              updateSelection();
+            });
   }
 
   /** Makes the router of a forwarder, which has not been started, follow the selection. */
@@ -68,7 +74,9 @@ public final class GatewayLinks implements ShardLinks {
 
   @Override
   public boolean isSelected(int shardId) {
-    return isInUse || permanentShards.test(shardId);
+    Set<Integer> shardIds = allShardIds;
+    return (isInUse || permanentShards.test(shardId))
+        && (shardIds == null || shardIds.contains(shardId));
   }
 
   @Override
@@ -105,8 +113,10 @@ public final class GatewayLinks implements ShardLinks {
 
   private void updateSelection() {
     Set<Integer> selected =
-        allShardIds.stream().filter(this::isSelected).collect(Collectors.toSet());
-    for (int shardId : allShardIds) {
+        requireNonNullElse(allShardIds, Set.<Integer>of()).stream()
+            .filter(this::isSelected)
+            .collect(Collectors.toSet());
+    for (int shardId = 0; shardId < leases.length(); shardId++) {
       RegistrationLease lease = leases.get(shardId);
       if (lease == null && selected.contains(shardId)) {
         lease =

@@ -1,6 +1,7 @@
 package dev.leasehold.worker.lease;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.control.NodeRole;
@@ -20,7 +21,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,14 +56,17 @@ public final class LeaseRenewer implements AutoCloseable, HeapUsage.PauseListene
 
   private final Map<Integer, List<RegistrationLease>> leasesByShard = new TreeMap<>();
   private final ClusterClock clock = new ClusterClock();
-  private final List<Consumer<ShardMap>> connectionListeners = new ArrayList<>();
+
   private long durationNanos = WorkerMessage.MIN_LEASE_NANOS;
 
   /** A maximum of recent round trips, which decays by a sixteenth with each renewal. */
   private long roundTripNanos;
 
   private long pingNanos;
-  private List<Integer> pingedShardIds = List.of();
+
+  /** Null stands for all. */
+  private @Nullable List<Integer> pingedShardIds;
+
   private @Nullable Pause pause;
   private volatile boolean isClosed;
 
@@ -107,12 +110,7 @@ public final class LeaseRenewer implements AutoCloseable, HeapUsage.PauseListene
 
   public void start() {
     selectShards();
-    router.start(
-        welcome -> {
-          pingedShardIds = welcome.shardMap().getShardIds();
-          connectionListeners.forEach(listener -> listener.accept(welcome.shardMap()));
-          return new LeaderListener();
-        });
+    router.start(_ -> new LeaderListener());
     fallbackRouter.start(_ -> new FallbackListener());
     loop.execute(this::renewLeases);
   }
@@ -149,14 +147,6 @@ public final class LeaseRenewer implements AutoCloseable, HeapUsage.PauseListene
 
   EventLoop getLoop() {
     return loop;
-  }
-
-  /**
-   * Runs {@code listener} on the loop once a store node has answered. Call it before {@link
-   * #start}.
-   */
-  void runWhenConnected(Consumer<ShardMap> listener) {
-    connectionListeners.add(listener);
   }
 
   /** Begins to renew {@code lease}. Callable from any thread. */
@@ -235,7 +225,13 @@ public final class LeaseRenewer implements AutoCloseable, HeapUsage.PauseListene
     // A ping shares the packet of a renewal, and so costs a leader none.
     if (loop.getNanoTime() + intervalNanos - pingNanos > LinkMessage.Ping.MAX_INTERVAL_NANOS) {
       pingNanos = loop.getNanoTime();
-      router.pingStores(nodeName, role, zone, pingedShardIds);
+      ShardMap shardMap = router.findShardMap();
+      router.pingStores(
+          nodeName,
+          role,
+          zone,
+          requireNonNullElse(
+              pingedShardIds, shardMap == null ? List.of() : shardMap.getShardIds()));
     }
     loop.schedule(intervalNanos, this::renewLeases);
   }
