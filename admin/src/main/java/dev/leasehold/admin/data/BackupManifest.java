@@ -12,10 +12,14 @@ import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.shard.Frame;
 import java.io.CharConversionException;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
 import java.util.Map;
 
 /**
@@ -55,6 +59,15 @@ public record BackupManifest(
     } catch (NoSuchAlgorithmException error) {
       throw new IllegalStateException("Every Java runtime must provide SHA-256", error);
     }
+  }
+
+  /** Returns the digest of {@code file} in hexadecimal. */
+  public static String computeSha256(Path file) throws IOException {
+    MessageDigest digest = createDigest();
+    try (InputStream input = new DigestInputStream(Files.newInputStream(file), digest)) {
+      input.transferTo(OutputStream.nullOutputStream());
+    }
+    return HexFormat.of().formatHex(digest.digest());
   }
 
   int[] listGroupIds() {

@@ -3,21 +3,14 @@ package dev.leasehold.admin.data;
 import dev.leasehold.admin.PrivateFiles;
 import dev.leasehold.admin.client.AdminClient;
 import dev.leasehold.admin.client.AdminException;
+import dev.leasehold.admin.concurrent.TaskGroup;
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.store.storage.DurableFiles;
-import java.io.DataOutputStream;
 import java.io.IOException;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.security.DigestOutputStream;
-import java.security.MessageDigest;
 import java.time.Instant;
-import java.util.HexFormat;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -49,13 +42,12 @@ public final class BackupWriter {
       WorldCut.ShardTask copyGroup =
           groupId -> {
             String name = BackupManifest.getFileName(groupId);
-            Path file =
-                Files.createFile(
-                    directory.resolve(name),
-                    PosixFilePermissions.asFileAttribute(
-                        PosixFilePermissions.fromString("rw-------")));
-            createdFiles.add(file);
-            files.put(name, writeGroup(cut, groupId, file, progress));
+            Path file = directory.resolve(name);
+            try (GroupFileWriter writer = new GroupFileWriter(file, progress)) {
+              createdFiles.add(file);
+              copyEntries(cut, groupId, writer);
+              files.put(name, writer.finishFile());
+            }
           };
       // The control group is read after the cut, so it has every release that an object names.
       copyGroup.runOnShard(Frame.CONTROL_GROUP_ID);
@@ -93,31 +85,40 @@ public final class BackupWriter {
     }
   }
 
-  private static BackupManifest.FileSummary writeGroup(
-      WorldCut cut, int groupId, Path path, Progress progress)
+  private static void copyEntries(WorldCut cut, int groupId, GroupFileWriter writer)
       throws IOException, InterruptedException {
-    MessageDigest digest = BackupManifest.createDigest();
-    try (FileChannel file = FileChannel.open(path, StandardOpenOption.WRITE);
-        DataOutputStream output =
-            new DataOutputStream(new DigestOutputStream(Channels.newOutputStream(file), digest))) {
-      byte[] afterKey = new byte[0];
-      while (true) {
-        ShardResponse.EntryPage page = cut.readEntries(groupId, afterKey);
-        // The control group's first page names the active release.
-        if (groupId == Frame.CONTROL_GROUP_ID && afterKey.length == 0) {
-          cut.requireUnchangedRelease();
-        }
-        byte[] encoded = DataRoute.READ_ENTRIES.responseCodec().encode(page);
-        output.writeInt(encoded.length);
-        output.write(encoded);
-        progress.addCount(encoded.length);
-        if (page.entries().isEmpty()) {
-          file.force(true);
-          return new BackupManifest.FileSummary(
-              file.size(), HexFormat.of().formatHex(digest.digest()));
-        }
-        afterKey = page.entries().getLast().key();
+    byte[] afterKey = new byte[0];
+    while (true) {
+      ShardResponse.EntryPage page =
+          groupId == Frame.CONTROL_GROUP_ID
+              ? cut.readControlEntries(afterKey)
+              : cut.readEntries(groupId, afterKey);
+      if (page.entries().isEmpty()) {
+        return;
       }
+      page.entries().forEach(entry -> writer.addEntry(entry.key(), entry.value()));
+      afterKey = page.entries().getLast().key();
     }
+  }
+
+  /** Writes {@code backup} to the existing {@code directory}, with its manifest last. */
+  static void copyBackup(Backup backup, Path directory, Consumer<String> progressListener)
+      throws IOException, InterruptedException {
+    Progress progress = new Progress(progressListener, "Wrote", "bytes");
+    Map<String, BackupManifest.FileSummary> files = new ConcurrentSkipListMap<>();
+    try (TaskGroup tasks = new TaskGroup(Runtime.getRuntime().availableProcessors())) {
+      tasks.runForEach(
+          backup.getShardMap().listGroupIds(),
+          groupId -> {
+            String name = BackupManifest.getFileName(groupId);
+            try (GroupFileWriter writer = new GroupFileWriter(directory.resolve(name), progress)) {
+              backup.readEntries(groupId, writer::addEntry);
+              files.put(name, writer.finishFile());
+            }
+          });
+    }
+    new BackupManifest(backup.getFormatVersion(), backup.getTime(), backup.getShardMap(), files)
+        .writeTo(directory);
+    DurableFiles.syncPath(directory);
   }
 }

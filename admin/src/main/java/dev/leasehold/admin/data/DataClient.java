@@ -38,15 +38,22 @@ public final class DataClient {
   }
 
   private final List<AdminClient> clients;
-  private final AtomicInteger requestCount = new AtomicInteger();
+  private final AtomicInteger clientIndex = new AtomicInteger();
 
   private final Duration requestTimeout;
+  private final boolean spreadsRequests;
 
   DataClient(AdminClient client) {
     this(client, REQUEST_TIMEOUT);
   }
 
   DataClient(AdminClient client, Duration requestTimeout) {
+    this(client, requestTimeout, /* spreadsRequests= */ true);
+  }
+
+  /** Unless it {@code spreadsRequests}, the client changes the worker only after a failure. */
+  DataClient(AdminClient client, Duration requestTimeout, boolean spreadsRequests) {
+    this.spreadsRequests = spreadsRequests;
     this.requestTimeout = requestTimeout;
     clients =
         IntStream.range(0, client.getUrls().size()).mapToObj(client::withPreferredWorker).toList();
@@ -107,8 +114,16 @@ public final class DataClient {
 
   private <R> R sendWithRetries(Request<R> request) throws IOException, InterruptedException {
     return RETRY_POLICY.sendWithRetries(
-        () ->
-            request.sendTo(
-                clients.get(Math.floorMod(requestCount.getAndIncrement(), clients.size()))));
+        () -> {
+          int index = spreadsRequests ? clientIndex.getAndIncrement() : clientIndex.get();
+          try {
+            return request.sendTo(clients.get(Math.floorMod(index, clients.size())));
+          } catch (IOException error) {
+            if (!spreadsRequests) {
+              clientIndex.compareAndSet(index, index + 1);
+            }
+            throw error;
+          }
+        });
   }
 }

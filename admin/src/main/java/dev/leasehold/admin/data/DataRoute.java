@@ -24,6 +24,19 @@ public record DataRoute<Q, R>(String name, Codec<Q> requestCodec, Codec<R> respo
   public record Cut(
       long id, ShardMap shardMap, long holdMillis, long eventNumberOffset, int activeRelease) {}
 
+  /** {@code baseCutIds} has the last cut that the archive has of each shard, by shard ID. */
+  public record ArchiveCutRequest(long archiveId, Map<Integer, Long> baseCutIds) {}
+
+  /**
+   * A cut whose changes can be read.
+   *
+   * @param timeMillis the cluster's time just after the capture
+   * @param restoreId rises whenever versions of objects may repeat
+   */
+  public record ArchiveCut(Cut cut, String clusterId, long timeMillis, long restoreId) {}
+
+  public record ChangeRequest(int shardId, ShardRequest.ReadCutChanges read) {}
+
   public record ActiveRelease(int number) {}
 
   /** Asks for what follows the key or UTF-8 object ID {@code after}. An empty page is the last. */
@@ -108,6 +121,10 @@ public record DataRoute<Q, R>(String name, Codec<Q> requestCodec, Codec<R> respo
       defineRoute("take-cut", ShardResponse.Done.class, Cut.class);
   public static final DataRoute<ShardResponse.Done, Cut> TAKE_SETTLED_CUT =
       defineRoute("take-settled-cut", ShardResponse.Done.class, Cut.class);
+  public static final DataRoute<ArchiveCutRequest, ArchiveCut> TAKE_ARCHIVE_CUT =
+      defineRoute("take-archive-cut", ArchiveCutRequest.class, ArchiveCut.class);
+  public static final DataRoute<ChangeRequest, ShardResponse> READ_CHANGES =
+      defineRoute("read-changes", ChangeRequest.class, ShardResponse.class);
   public static final DataRoute<Cut, ShardResponse.Done> RELEASE_CUT =
       defineRoute("release-cut", Cut.class, ShardResponse.Done.class);
   public static final DataRoute<PageRequest, ShardResponse.ImagePage> READ_OBJECTS =

@@ -36,13 +36,14 @@ public final class Restorer {
   private Restorer() {}
 
   /** Copies {@code backup} into {@code dataDirectory}, which must be absent or empty. */
-  public static void stageBackup(BackupReader backup, Path dataDirectory, List<String> keptKeyIds)
-      throws IOException {
+  public static void stageBackup(
+      Backup backup, Path dataDirectory, List<String> keptKeyIds, Consumer<String> progressListener)
+      throws IOException, InterruptedException {
     BackupWriter.requireEmptyDirectory(dataDirectory);
     Path staged = dataDirectory.resolve(STAGED_DIRECTORY);
     PrivateFiles.createDirectories(staged);
     DurableFiles.syncPath(Files.write(staged.resolve(KEEP_KEYS_FILE), keptKeyIds));
-    backup.copyTo(staged);
+    BackupWriter.copyBackup(backup, staged, progressListener);
     DurableFiles.syncPath(dataDirectory);
   }
 
@@ -103,7 +104,7 @@ public final class Restorer {
 
   /** Writes the data directory of the store node {@code name}, which must be absent or empty. */
   public static void seedStore(
-      BackupReader backup,
+      Backup backup,
       Path dataDirectory,
       String clusterId,
       String name,
@@ -117,7 +118,7 @@ public final class Restorer {
             name,
             dataDirectory,
             clusterId,
-            backup.getManifest().shardMap().getShardCount(),
+            backup.getShardMap().getShardCount(),
             storeAddresses,
             storeAddresses.getOrDefault(name, ""),
             null,
@@ -126,7 +127,7 @@ public final class Restorer {
     try {
       StoreSeeder.seedCluster(
           config,
-          backup.getManifest().shardMap(),
+          backup.getShardMap(),
           (groupId, writer) -> {
             progressListener.accept("Restoring " + BackupManifest.getFileName(groupId));
             try {

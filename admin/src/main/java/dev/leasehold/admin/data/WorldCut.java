@@ -7,6 +7,7 @@ import dev.leasehold.admin.client.AdminClient;
 import dev.leasehold.admin.client.AdminException;
 import dev.leasehold.admin.concurrent.TaskGroup;
 import dev.leasehold.protocol.ShardMap;
+import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.protocol.shard.ObjectImage;
 import dev.leasehold.protocol.shard.ShardResponse;
 import java.io.IOException;
@@ -90,6 +91,12 @@ final class WorldCut implements AutoCloseable {
             new ShardResponse.Done());
   }
 
+  /** Takes over {@code cut}, which {@link #close} releases. */
+  WorldCut(DataClient client, DataRoute.Cut cut) {
+    this.client = client;
+    this.cut = cut;
+  }
+
   ShardMap getShardMap() {
     return cut.shardMap();
   }
@@ -130,8 +137,21 @@ final class WorldCut implements AutoCloseable {
     return client.sendRequest(DataRoute.READ_DISABLED_METHODS, new ShardResponse.Done());
   }
 
-  /** Throws if a release was activated since the cut. Its checks saw only later objects. */
-  void requireUnchangedRelease() throws IOException, InterruptedException {
+  /**
+   * Returns the control group's next entries. Throws if a release was activated since the cut,
+   * because its checks saw only later objects.
+   */
+  ShardResponse.EntryPage readControlEntries(byte[] afterKey)
+      throws IOException, InterruptedException {
+    ShardResponse.EntryPage page = readEntries(Frame.CONTROL_GROUP_ID, afterKey);
+    // The first page names the active release.
+    if (afterKey.length == 0) {
+      requireUnchangedRelease();
+    }
+    return page;
+  }
+
+  private void requireUnchangedRelease() throws IOException, InterruptedException {
     int number =
         client.sendRequest(DataRoute.READ_ACTIVE_RELEASE, new ShardResponse.Done()).number();
     if (number != cut.activeRelease()) {

@@ -2,7 +2,9 @@ package dev.leasehold.cli.data;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.leasehold.admin.data.BackupManifest;
+import dev.leasehold.admin.archive.Archive;
+import dev.leasehold.admin.archive.CutReader;
+import dev.leasehold.admin.data.Backup;
 import dev.leasehold.admin.data.BackupReader;
 import dev.leasehold.admin.data.BackupWriter;
 import dev.leasehold.admin.data.Restorer;
@@ -29,8 +31,13 @@ import picocli.CommandLine.Parameters;
     footer =
         "%nThen start a local cluster with 'cluster up --data-dir NEW'. With --name and --stores, NEW becomes the data directory of one store node of a fleet instead.")
 public final class RestoreCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "DIR", description = "A directory written by 'backup'.")
+  @Parameters(
+      paramLabel = "DIR",
+      description = "A directory written by 'backup' or 'backup --follow'.")
   private Path backupDirectory = Path.of("");
+
+  @Option(names = "--at", paramLabel = "TIME", description = ArchiveOptions.TIME_DESCRIPTION)
+  private @Nullable String time;
 
   @Option(
       names = "--data-dir",
@@ -66,23 +73,37 @@ public final class RestoreCommand implements Callable<Integer> {
   @Mixin private final OutputOptions output = new OutputOptions();
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     if ((name == null) != stores.isEmpty()) {
       throw new IllegalArgumentException("give both --name and --stores, or neither");
     }
     BackupWriter.requireEmptyDirectory(dataDirectory);
-    BackupReader backup = new BackupReader(backupDirectory);
-    BackupManifest manifest = backup.getManifest();
+    if (time == null && Archive.isArchive(backupDirectory)) {
+      throw new IllegalArgumentException(
+          backupDirectory + " is an archive; select a cut with --at TIME or --at latest");
+    }
+    if (time == null) {
+      restoreBackup(new BackupReader(backupDirectory));
+    } else {
+      try (CutReader cut = ArchiveOptions.openCut(backupDirectory, time)) {
+        cut.verifyFiles();
+        restoreBackup(cut);
+      }
+    }
+    return 0;
+  }
+
+  private void restoreBackup(Backup backup) throws IOException, InterruptedException {
     List<String> keptKeyIds = selectKeyIds(backup);
     backup.checkUpgrade(upgrade.getCheck());
     ObjectNode result =
         JsonNodeFactory.instance
             .objectNode()
-            .put("time", manifest.time())
-            .put("shardCount", manifest.shardMap().getShardCount());
+            .put("time", backup.getTime())
+            .put("shardCount", backup.getShardMap().getShardCount());
     String nextStep;
     if (name == null) {
-      Restorer.stageBackup(backup, dataDirectory, keptKeyIds);
+      Restorer.stageBackup(backup, dataDirectory, keptKeyIds, output.getErrorWriter()::println);
       nextStep = "Start it with 'leasehold cluster up --data-dir " + dataDirectory + "'.";
     } else {
       String clusterId = UUID.randomUUID().toString();
@@ -97,17 +118,16 @@ public final class RestoreCommand implements Callable<Integer> {
       result.put("clusterId", clusterId);
       nextStep =
           "Create new credentials, and start every store node with --cluster-id %s --shards %d."
-              .formatted(clusterId, manifest.shardMap().getShardCount());
+              .formatted(clusterId, backup.getShardMap().getShardCount());
     }
     String keysNote =
         !keptKeyIds.isEmpty()
             ? "It has the token keys " + String.join(", ", keptKeyIds) + " and a new one. "
             : "It has a new token key, so existing tokens and login keys are not valid on it. ";
-    output.print(result, "Restored the backup of " + manifest.time() + ". " + keysNote + nextStep);
-    return 0;
+    output.print(result, "Restored the backup of " + backup.getTime() + ". " + keysNote + nextStep);
   }
 
-  private List<String> selectKeyIds(BackupReader backup) throws IOException {
+  private List<String> selectKeyIds(Backup backup) throws IOException {
     if (requestedKeyIds == null) {
       return List.of();
     }

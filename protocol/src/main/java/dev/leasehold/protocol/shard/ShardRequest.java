@@ -133,13 +133,40 @@ public sealed interface ShardRequest {
    *
    * @param requiresSettledState whether to answer {@code REFUSED} instead, unless that state {@link
    *     ShardResponse.Status#isSettled}
+   * @param archiveBase null unless the cut is for {@link ReadCutChanges}
    */
   @Tag(9)
-  record CaptureCut(long cutId, @Added boolean requiresSettledState) implements ShardRequest {
+  record CaptureCut(
+      long cutId, @Added boolean requiresSettledState, @Added @Nullable ArchiveBase archiveBase)
+      implements ShardRequest {
     public CaptureCut(long cutId) {
       this(cutId, false);
     }
+
+    public CaptureCut(long cutId, boolean requiresSettledState) {
+      this(cutId, requiresSettledState, null);
+    }
   }
+
+  /** The last cut of this shard that an archive has; {@code cutId} is 0 if it has none. */
+  record ArchiveBase(long archiveId, long cutId) {}
+
+  /**
+   * The keys that an archive has above some key, with the fingerprints of their values.
+   *
+   * @param isLast whether it has no higher key
+   */
+  record ArchivedKeys(byte[] fingerprints, boolean isLast) {}
+
+  /**
+   * Reads the rows above {@code afterKey} in which the cut differs from {@code archivedKeys}, or
+   * without those from its {@link ArchiveBase}. Answered with {@link ShardResponse.ChangePage}, or
+   * with {@link ShardResponse.UnknownBase} if the leader needs {@code archivedKeys}.
+   */
+  @Tag(315)
+  record ReadCutChanges(
+      long cutId, byte[] afterKey, @Nullable ArchivedKeys archivedKeys, int pageBytes)
+      implements ShardRequest {}
 
   /** Step 3: succeeds only if this leader held its channels without interruption. */
   @Tag(10)

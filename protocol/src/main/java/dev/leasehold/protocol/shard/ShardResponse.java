@@ -90,6 +90,19 @@ public sealed interface ShardResponse {
   @Tag(6)
   record EntryPage(List<StorageEntry> entries) implements ShardResponse {}
 
+  /**
+   * {@code rows} are compressed, and may be none. The next page begins above {@code lastKey}.
+   *
+   * @param callExpiryMillis saved calls with an earlier timestamp are no part of the cut
+   */
+  @Tag(315)
+  record ChangePage(byte[] rows, byte[] lastKey, boolean isLast, long callExpiryMillis)
+      implements ShardResponse {}
+
+  /** The leader does not know what has changed since a {@link ShardRequest.ArchiveBase}. */
+  @Tag(316)
+  record UnknownBase() implements ShardResponse {}
+
   /** {@code openReadId} is 0 unless the log of the last object is incomplete. */
   @Tag(7)
   record ImagePage(List<ObjectImage> objects, @Added long openReadId) implements ShardResponse {

@@ -1,6 +1,7 @@
 package dev.leasehold.server.data;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.admin.data.DataRoute;
 import dev.leasehold.gateway.ApiException;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,6 +82,9 @@ final class CutRoutes {
                 readShard(
                     page.groupId(),
                     new ShardRequest.ReadCutSegmentWrites(page.cutId(), page.after())));
+    DataRoutes.addBinaryRoute(routes, DataRoute.TAKE_ARCHIVE_CUT, this::takeArchiveCut);
+    DataRoutes.addBinaryRoute(
+        routes, DataRoute.READ_CHANGES, changes -> readShard(changes.shardId(), changes.read()));
     DataRoutes.addBinaryRoute(routes, DataRoute.READ_ENTRIES, this::readEntries);
   }
 
@@ -121,6 +126,21 @@ final class CutRoutes {
   }
 
   private DataRoute.Cut takeCut(boolean requiresSettledState) {
+    return captureCut((cutId, _) -> new ShardRequest.CaptureCut(cutId, requiresSettledState)).cut();
+  }
+
+  private DataRoute.ArchiveCut takeArchiveCut(DataRoute.ArchiveCutRequest request) {
+    return captureCut(
+        (cutId, shardId) ->
+            new ShardRequest.CaptureCut(
+                cutId,
+                /* requiresSettledState= */ false,
+                new ShardRequest.ArchiveBase(
+                    request.archiveId(), request.baseCutIds().getOrDefault(shardId, 0L))));
+  }
+
+  /** {@code createCapture} takes the IDs of the cut and of a shard. */
+  private DataRoute.ArchiveCut captureCut(BiFunction<Long, Integer, ShardRequest> createCapture) {
     for (int attempt = 1; ; attempt++) {
       // No channel is held until every shard has a leader.
       ShardResponse.Status status =
@@ -130,15 +150,19 @@ final class CutRoutes {
       long startNanos = System.nanoTime();
       try {
         shards.sendToAllShards(new ShardRequest.HoldChannels(cutId), STEP_TIMEOUT);
-        shards.sendToAllShards(
-            new ShardRequest.CaptureCut(cutId, requiresSettledState), STEP_TIMEOUT);
+        shards.sendToEachShard(shardId -> createCapture.apply(cutId, shardId), STEP_TIMEOUT);
+        long timeMillis = cluster.getTimeMillis();
         shards.sendToAllShards(new ShardRequest.ResumeChannels(cutId), LEADER_TIMEOUT);
-        return new DataRoute.Cut(
-            cutId,
-            cluster.getShardMap(),
-            TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
-            status.settings().eventNumberOffset(),
-            status.settings().activeRelease());
+        return new DataRoute.ArchiveCut(
+            new DataRoute.Cut(
+                cutId,
+                cluster.getShardMap(),
+                TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
+                status.settings().eventNumberOffset(),
+                status.settings().activeRelease()),
+            requireNonNull(cluster.getControl().getRouter().getCluster()).clusterId(),
+            timeMillis,
+            status.settings().getRestoreId());
       } catch (ApiException error) {
         releaseCut(cutId);
         if (attempt == MAX_ATTEMPT_COUNT || error.getCode() == ErrorCode.REFUSED) {

@@ -31,9 +31,14 @@ final class ShardRequests {
   }
 
   List<ShardResponse> sendToAllShards(ShardRequest request, Duration timeout) {
+    return sendToEachShard(_ -> request, timeout);
+  }
+
+  List<ShardResponse> sendToEachShard(
+      Function<Integer, ShardRequest> createRequest, Duration timeout) {
     return sendRequests(
         cluster.getShardMap().getShardIds().stream()
-            .collect(Collectors.toMap(shardId -> shardId, _ -> request)),
+            .collect(Collectors.toMap(shardId -> shardId, createRequest)),
         timeout);
   }
 

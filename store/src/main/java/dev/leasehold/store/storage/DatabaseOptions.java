@@ -1,21 +1,14 @@
 package dev.leasehold.store.storage;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Set;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompressionType;
-import org.rocksdb.Env;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
-import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
-import org.rocksdb.Priority;
 import org.rocksdb.RateLimiter;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -53,20 +46,7 @@ public final class DatabaseOptions implements AutoCloseable {
   private final LRUCache memtableAccount;
 
   static {
-    // By default RocksDB extracts its library to a file that a killed process leaves behind.
-    try {
-      Path directory = Files.createTempDirectory("leasehold-rocksdb");
-      try {
-        NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
-        RocksDB.loadLibrary();
-        // Compactions yield the CPU to the threads that a commit waits for.
-        Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
-      } finally {
-        DurableFiles.deleteRecursively(directory);
-      }
-    } catch (IOException error) {
-      throw new UncheckedIOException("Cannot extract the RocksDB library to java.io.tmpdir", error);
-    }
+    RocksLibrary.loadLibrary();
   }
 
   public DatabaseOptions() {

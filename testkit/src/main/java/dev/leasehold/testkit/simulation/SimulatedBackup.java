@@ -96,7 +96,7 @@ final class SimulatedBackup {
                     : CompletableFuture.completedFuture(entries));
   }
 
-  private void checkCut(List<ShardState> states) {
+  void checkCut(List<ShardState> states) {
     for (int sourceId = 0; sourceId < states.size(); sourceId++) {
       ShardState source = states.get(sourceId);
       if (cluster.checksState()

@@ -5,19 +5,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.leasehold.object.inventory.AssetLedger;
-import dev.leasehold.object.schedule.ObjectTimer;
+import dev.leasehold.object.log.ObjectDescription;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.asset.MoveRecord;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.protocol.object.ObjectRequest;
 import dev.leasehold.script.StateTooLargeException;
 import dev.leasehold.script.SuspendedHandler;
-import dev.leasehold.script.state.InvalidValueException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Inspects and repairs one object. These requests also work while its scripts cannot run. */
@@ -26,7 +23,6 @@ final class OperatorRequests {
   private static final byte[] JSON_NULL = "null".getBytes(UTF_8);
 
   // A result passes through the shard's leader as one message.
-  private static final int MAX_STATE_JSON_BYTES = 32 << 20;
   private static final int MAX_RESULT_BYTES = 64 << 20;
   private static final int TRUNCATED_LIST_LENGTH = 1_000;
 
@@ -167,22 +163,8 @@ final class OperatorRequests {
         : encodeJson(json -> writeObject(activation, TRUNCATED_LIST_LENGTH, json));
   }
 
-  /**
-   * Returns the first {@code maxLength} values, and writes the number of any others as {@code
-   * countField}.
-   */
-  private static <T> List<T> truncateList(
-      List<T> values, int maxLength, String countField, JsonGenerator json) throws IOException {
-    if (values.size() <= maxLength) {
-      return values;
-    }
-    json.writeNumberField(countField, values.size() - maxLength);
-    return values.subList(0, maxLength);
-  }
-
   private void writeObject(Activation activation, int maxListLength, JsonGenerator json)
       throws IOException {
-    AssetLedger custody = activation.getLog().getExchanges().getLedger();
     json.writeStartObject();
     json.writeStringField("id", activation.objectId);
     json.writeNumberField("version", activation.getLog().getVersion());
@@ -191,44 +173,11 @@ final class OperatorRequests {
     json.writeNumberField("release", activation.getReleaseNumber());
     json.writeNumberField("tickNumber", activation.getTickNumber());
     json.writeBooleanField("ticking", activation.isTicking());
-    json.writeNumberField("stateVersion", activation.getScript().getStateVersion());
-    writeState(activation, json);
-    List<String> items = custody.listItems(null, 0, Integer.MAX_VALUE);
-    writeItems("inventory", truncateList(items, maxListLength, "omittedItemCount", json), json);
-    writeItems("reserved", custody.listReservedItems(), json);
-    writeBalances("balances", custody.getBalances(), json);
-    writeBalances("reservedBalances", custody.getReservedBalances(), json);
-    json.writeStringField("holder", custody.getHolder());
-    List<ObjectTimer> timers =
-        truncateList(
-            activation.getSchedule().listTimers(), maxListLength, "omittedTimerCount", json);
-    json.writeArrayFieldStart("timers");
-    for (ObjectTimer timer : timers) {
-      json.writeStartObject();
-      json.writeStringField("name", timer.name());
-      json.writeStringField("method", timer.method());
-      json.writeNumberField("dueTimeMs", timer.dueTimeMillis());
-      json.writeEndObject();
-    }
-    json.writeEndArray();
-    json.writeNumberField("suspendedHandlerCount", activation.getScript().getHandlerCount());
-    json.writeNumberField("logBytes", activation.getLog().getLogBytes());
+    ObjectDescription.writeFields(activation.getLog(), maxListLength, json);
     if (activation.getBlockingFailure() != null) {
       json.writeStringField("blockedReason", activation.getBlockingFailure().message());
     }
     json.writeEndObject();
-  }
-
-  private static void writeState(Activation activation, JsonGenerator json) throws IOException {
-    try {
-      byte[] state = activation.getScript().getStateJson(MAX_STATE_JSON_BYTES);
-      json.writeFieldName("state");
-      json.writeRawValue(new String(state, UTF_8));
-    } catch (InvalidValueException error) {
-      json.writeStringField(
-          "stateOmittedReason",
-          error.prependPath("state").getMessage() + "; 'leasehold export' writes the whole state");
-    }
   }
 
   private static void writeHandlers(Activation activation, JsonGenerator json) throws IOException {
@@ -265,24 +214,6 @@ final class OperatorRequests {
       json.writeEndObject();
     }
     json.writeEndArray();
-    json.writeEndObject();
-  }
-
-  private static void writeItems(String field, List<String> items, JsonGenerator json)
-      throws IOException {
-    json.writeArrayFieldStart(field);
-    for (String item : items) {
-      json.writeString(item);
-    }
-    json.writeEndArray();
-  }
-
-  private static void writeBalances(String field, Map<String, Long> balances, JsonGenerator json)
-      throws IOException {
-    json.writeObjectFieldStart(field);
-    for (Map.Entry<String, Long> balance : balances.entrySet()) {
-      json.writeNumberField(balance.getKey(), balance.getValue());
-    }
     json.writeEndObject();
   }
 

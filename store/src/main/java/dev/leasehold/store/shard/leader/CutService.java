@@ -1,13 +1,20 @@
 package dev.leasehold.store.shard.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
+import dev.leasehold.store.group.Checkpoint;
 import dev.leasehold.store.group.ReplicatedLog;
 import dev.leasehold.store.group.StorageView;
+import dev.leasehold.store.shard.archive.ChangeReader;
+import dev.leasehold.store.shard.archive.KeyJournal;
+import dev.leasehold.store.shard.archive.KeyList;
 import dev.leasehold.store.shard.state.MessageSearch;
 import dev.leasehold.store.shard.state.ObjectLogs;
 import dev.leasehold.store.shard.state.RuntimeRecordReader;
+import dev.leasehold.store.shard.state.ShardMetadata;
 import dev.leasehold.store.shard.state.StorageKeys;
 import dev.leasehold.store.shard.state.StoredObject;
 import java.util.ArrayList;
@@ -17,6 +24,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** One shard's part in a consistent cut across all shards, and the reads of that cut. */
 final class CutService {
@@ -24,22 +32,34 @@ final class CutService {
   private static final long IDLE_TIMEOUT_NANOS = 300_000_000_000L;
   private static final long SWEEP_INTERVAL_MILLIS = 10_000;
   private static final int PAGE_BYTES = 1 << 20;
+  private static final int MAX_CHANGE_PAGE_BYTES = 4 << 20;
   private static final ShardResponse DONE = new ShardResponse.Done();
 
   private final LeaderTerm term;
   private final ReplicatedLog log;
   private final ChannelReceiver receiver;
   private final ImageReader images;
+  private final KeyJournal journal;
   private final Map<Long, Cut> cuts = new HashMap<>();
 
   private static final class Cut {
     boolean isHolding = true;
     boolean isCaptured;
     long lastUseNanos;
+
+    /** The keys that were written since the previous cut of an archive, and perhaps later ones. */
+    @Nullable KeyList changedKeys;
+
     final CompletableFuture<StorageView> view = new CompletableFuture<>();
   }
 
-  CutService(LeaderTerm term, ReplicatedLog log, ChannelReceiver receiver, ImageReader images) {
+  CutService(
+      LeaderTerm term,
+      ReplicatedLog log,
+      ChannelReceiver receiver,
+      ImageReader images,
+      long heapBytes) {
+    journal = new KeyJournal(heapBytes);
     this.images = images;
     this.term = term;
     this.log = log;
@@ -70,14 +90,28 @@ final class CutService {
     return DONE;
   }
 
-  ShardResponse captureCut(long cutId) {
+  Checkpoint observeCheckpoint(Checkpoint checkpoint) {
+    return journal.observeCheckpoint(checkpoint, term.loop.getNanoTime());
+  }
+
+  ShardResponse captureCut(ShardRequest.CaptureCut request) {
+    long cutId = request.cutId();
     Cut cut = cuts.get(cutId);
     if (cut == null) {
       return createFailure(cutId);
     }
     if (!cut.isCaptured) {
       cut.isCaptured = true;
-      log.forceCheckpoint(cut.view::complete);
+      CompletableFuture<StorageView> view = new CompletableFuture<>();
+      log.forceCheckpoint(view::complete);
+      ShardRequest.ArchiveBase base = request.archiveBase();
+      KeyJournal.Interval interval =
+          base == null ? null : journal.startInterval(base, cutId, term.loop.getNanoTime());
+      view.thenAccept(
+          written -> {
+            cut.changedKeys = interval == null ? null : interval.getKeys();
+            cut.view.complete(written);
+          });
     }
     return DONE;
   }
@@ -130,6 +164,35 @@ final class CutService {
         });
   }
 
+  void readChanges(ShardRequest.ReadCutChanges request, Consumer<ShardResponse> callback) {
+    useView(
+        request.cutId(),
+        callback,
+        view -> {
+          KeyList changedKeys = requireNonNull(cuts.get(request.cutId())).changedKeys;
+          term.readInBackground(
+              view, retained -> readChangePage(retained, request, changedKeys), callback);
+        });
+  }
+
+  private ShardResponse readChangePage(
+      StorageView view, ShardRequest.ReadCutChanges request, @Nullable KeyList changedKeys) {
+    ChangeReader reader =
+        new ChangeReader(
+            view,
+            ShardMetadata.readFrom(view, term.getShardMap()),
+            term.shardId,
+            request.afterKey(),
+            Math.clamp(request.pageBytes(), 1, MAX_CHANGE_PAGE_BYTES));
+    ShardRequest.ArchivedKeys archivedKeys = request.archivedKeys();
+    if (archivedKeys != null) {
+      return reader.readDifferingRows(archivedKeys);
+    }
+    return changedKeys == null
+        ? new ShardResponse.UnknownBase()
+        : reader.readChangedRows(changedKeys);
+  }
+
   void readObjects(ShardRequest.ReadCutObjects request, Consumer<ShardResponse> callback) {
     byte[] fromKey =
         StorageKeys.getSuccessor(
@@ -178,7 +241,7 @@ final class CutService {
     long cutId = request.cutId();
     if (request.afterKey().length == 0) {
       cuts.computeIfAbsent(cutId, _ -> new Cut()).isHolding = false;
-      captureCut(cutId);
+      captureCut(new ShardRequest.CaptureCut(cutId));
     }
     readCut(
         cutId,

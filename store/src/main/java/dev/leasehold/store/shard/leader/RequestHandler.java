@@ -139,6 +139,7 @@ final class RequestHandler {
         readState(() -> response, callback);
       }
       case ShardRequest.ReadCutEntries read -> cuts.readEntries(read, callback);
+      case ShardRequest.ReadCutChanges read -> cuts.readChanges(read, callback);
       case ShardRequest.ReadCutObjects read -> cuts.readObjects(read, callback);
       case ShardRequest.ReadCutRuntimeRecords read -> cuts.readRuntimeRecords(read, callback);
       case ShardRequest.ReadCutSegmentWrites read -> cuts.readSegmentWrites(read, callback);
@@ -229,7 +230,7 @@ final class RequestHandler {
   private ShardResponse captureCut(ShardRequest.CaptureCut request) {
     return request.requiresSettledState() && !getStatus().isSettled()
         ? new ShardResponse.Failure(ErrorCode.REFUSED, "Shard " + term.shardId + " has open work")
-        : cuts.captureCut(request.cutId());
+        : cuts.captureCut(request);
   }
 
   private ShardResponse delayNewWork(int delayMillis) {

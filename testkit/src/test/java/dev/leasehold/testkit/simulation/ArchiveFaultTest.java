@@ -1,0 +1,130 @@
+package dev.leasehold.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.leasehold.admin.archive.Archive;
+import dev.leasehold.admin.archive.ArchiveWriter;
+import dev.leasehold.admin.archive.CutReader;
+import dev.leasehold.admin.archive.Retention;
+import dev.leasehold.protocol.ShardMap;
+import dev.leasehold.protocol.shard.ShardResponse;
+import dev.leasehold.store.shard.state.ShardState;
+import dev.leasehold.testkit.history.HistoryEvent;
+import dev.leasehold.testkit.history.Workload;
+import dev.leasehold.testkit.history.WorkloadOptions;
+import dev.leasehold.worker.executor.ExecutorLimits;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Follows a loaded cluster through random faults and restarts of the follower. Each shard of each
+ * archived cut must be a state that its replicas recorded while that cut was taken.
+ */
+class ArchiveFaultTest {
+  private static final SimulatedWorld WORLD = Simulation.createWorld();
+  private static final int CUT_COUNT = 24;
+  private static final Retention RETENTION =
+      new Retention(Duration.ofSeconds(1), Duration.ofDays(1), Long.MAX_VALUE);
+
+  @TempDir Path directory;
+
+  @AfterAll
+  static void closeWorld() {
+    WORLD.close();
+  }
+
+  static LongStream listSeeds() {
+    return LongStream.rangeClosed(1, Long.getLong("archive.seedCount", 4));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void everyCutIsAConsistentStateOfItsTime(long seed) throws Exception {
+    SplittableRandom random = new SplittableRandom(seed);
+    int shardCount = 1 + (int) (seed % 3);
+    SimulatedCluster cluster =
+        new SimulatedCluster(
+            seed,
+            WORLD,
+            new SimulatedCluster.Options(
+                3,
+                shardCount,
+                3,
+                200_000,
+                ExecutorLimits.DEFAULT.withIdleTimeout(400),
+                generator -> generator.nextBoolean() ? 20_000 : SimulatedCluster.LARGE_HEAP_BYTES,
+                /* checksState= */ true));
+    startLoadAndFaults(cluster, seed);
+    SimulatedCutSource source =
+        new SimulatedCutSource(cluster, () -> ShardMap.createUniform(shardCount, true));
+    Map<Instant, SimulatedBackup> checkers = new LinkedHashMap<>();
+    List<String> warnings = new ArrayList<>();
+    while (checkers.size() < CUT_COUNT) {
+      try (ArchiveWriter writer =
+          new ArchiveWriter(
+              directory, RETENTION, 256 << random.nextInt(9), Runnable::run, warnings::add)) {
+        for (int count = random.nextInt(1, 16); count > 0; count--) {
+          cluster.runFor(Duration.ofMillis(random.nextInt(1, 600)));
+          source.pageCountUntilFailure = random.nextInt(5) == 0 ? random.nextInt(6) : -1;
+          SimulatedBackup checker = new SimulatedBackup(cluster);
+          try {
+            checkers.put(Instant.ofEpochMilli(writer.archiveCut(source).timeMillis()), checker);
+          } catch (IOException error) {
+            assertThat(error).hasMessageMatching(".*(has no cut|has failed this read).*");
+          }
+        }
+      }
+    }
+    assertThat(warnings).isEmpty();
+    Archive archive = new Archive(directory, Instant::toString);
+    for (Map.Entry<Instant, SimulatedBackup> expected : checkers.entrySet()) {
+      try (CutReader cut = archive.openCutAt(expected.getKey())) {
+        assertThat(cut.getInstant()).isEqualTo(expected.getKey());
+        expected.getValue().checkCut(restoreShards(cut, expected.getValue()));
+      }
+    }
+  }
+
+  private static void startLoadAndFaults(SimulatedCluster cluster, long seed) {
+    List<HistoryEvent> history = new ArrayList<>();
+    Workload workload =
+        new Workload(seed, new WorkloadOptions("s", WorkloadOptions.Mix.ALL, 8, 4, 2));
+    SimulatedClient client = new SimulatedClient(cluster, history);
+    client.runOperations(workload.createSetupOperations());
+    new FaultInjector(cluster, history, () -> {}).start();
+    cluster.scheduler.scheduleWhile(
+        20 * Scheduler.MILLISECOND,
+        () -> {
+          if (client.getOpenOperationCount() < 50) {
+            client.startOperation(
+                workload.nextOperation(
+                    SimulatedProcess.START_TIME_MILLIS + cluster.getTimeMicros() / 1000),
+                Integer.MAX_VALUE);
+          }
+          return true;
+        });
+  }
+
+  static List<ShardState> restoreShards(CutReader cut, SimulatedBackup backup) throws IOException {
+    List<ShardState> states = new ArrayList<>();
+    for (int shardId : cut.getShardMap().getShardIds()) {
+      List<ShardResponse.StorageEntry> entries = new ArrayList<>();
+      cut.readEntries(
+          shardId, (key, value) -> entries.add(new ShardResponse.StorageEntry(key, value)));
+      states.add(backup.restoreShard(entries));
+    }
+    return states;
+  }
+}
