@@ -46,3 +46,6 @@ The first run, on 32 cores that eight other builds shared (load average up to 77
 | Build with lint, beside the JavaScript checks (23 s) | 131 |
 | Then at once: unit tests; cluster tests; distribution and independent check | 301; 188; 105 |
 | All | 442 |
+
+Commit 1c8fbdd1 took 632 to 753 s on 32 cores, in four runs. On four cores, where the steps run in sequence, it passed in 2,009 s (one run): 143 s for the build,
+1,126 for cluster tests and 633 for unit tests. The simulator's tests, which began only after the script engine's and the gateway's, are now a step of their own.
