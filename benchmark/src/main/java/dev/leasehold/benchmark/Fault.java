@@ -34,6 +34,10 @@ public enum Fault {
   SCALE_OUT(true),
   /** SIGTERM for half of the workers at once, which start again at the end of the phase. */
   SCALE_IN(true),
+  /** Three more shards, which stay. */
+  SHARD_ADD(false),
+  /** The removal of all shards but the first. */
+  SHARD_REMOVE(false),
   /** A new release that migrates the state of every object of the most frequent ticking type. */
   HOT_SWAP(false),
   /** SIGTERM and a new start for one node after another. */

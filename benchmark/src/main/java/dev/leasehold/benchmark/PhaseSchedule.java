@@ -124,6 +124,10 @@ record PhaseSchedule(
           runFault(fault, options.faultDuration(), new ResizePlans(cluster).planScaleOut());
       case SCALE_IN ->
           runFault(fault, options.faultDuration(), new ResizePlans(cluster).planScaleIn());
+      case SHARD_ADD ->
+          runFault(fault, options.faultDuration(), new ShardPlans(cluster.getApi()).planAddition());
+      case SHARD_REMOVE ->
+          runFault(fault, options.faultDuration(), new ShardPlans(cluster.getApi()).planRemoval());
       case HOT_SWAP -> runFault(fault, options.faultDuration(), new PhasePlan(this::swapScripts));
       case ROLLING_RESTART ->
           runFault(fault, options.faultDuration(), injector.planRollingRestart());

@@ -1,7 +1,10 @@
 package dev.leasehold.server;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.leasehold.protocol.control.LatencyBuckets;
 import dev.leasehold.protocol.control.NodeStatistics;
+import dev.leasehold.store.StoreNode;
 import dev.leasehold.transport.HopStages;
 import dev.leasehold.transport.machine.MachineMetrics;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -97,8 +100,23 @@ final class NodeMetrics {
     Map<String, List<Long>> histograms = new TreeMap<>();
     TIMERS.forEach((name, meterName) -> histograms.put(name, sampleHistogram(meterName)));
     double cpuCores = computeIncrease("cpu", getCpuSeconds()) / elapsedSeconds;
+    Map<Integer, Double> sequencerCores = new TreeMap<>();
+    for (FunctionCounter counter :
+        registry.find(StoreNode.SEQUENCER_METRIC_NAME).functionCounters()) {
+      String shardId = requireNonNull(counter.getId().getTag("shard"));
+      sequencerCores.put(
+          Integer.valueOf(shardId),
+          computeIncrease("sequencer " + shardId, counter.count()) / elapsedSeconds);
+    }
     return new NodeStatistics(
-        isReady, isDraining, activeObjectCount, cpuCores, getHeapBytes(), rates, histograms);
+        isReady,
+        isDraining,
+        activeObjectCount,
+        cpuCores,
+        getHeapBytes(),
+        rates,
+        histograms,
+        sequencerCores);
   }
 
   private List<Long> sampleHistogram(String meterName) {

@@ -33,6 +33,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -51,6 +52,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class StoreNode implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(StoreNode.class);
+
+  /** The CPU time of a shard's sequencer, which shards share if they outnumber the processors. */
+  public static final String SEQUENCER_METRIC_NAME = "leasehold.shard.sequencer.cpu";
 
   private static final long DRAIN_POLL_NANOS = 20_000_000L;
   private static final long DRAIN_TIMEOUT_SECONDS = 10;
@@ -229,6 +233,21 @@ public final class StoreNode implements AutoCloseable {
               Shard.adaptStorage(context, view, writer);
             });
     frameClock.addSequencer(context.shardId(), host::executeAfterMessages, host::isLeading);
+    context
+        .loop()
+        .execute(
+            () -> {
+              long threadId = Thread.currentThread().threadId();
+              FunctionCounter.builder(
+                      SEQUENCER_METRIC_NAME,
+                      this,
+                      _ -> ManagementFactory.getThreadMXBean().getThreadCpuTime(threadId) / 1e9)
+                  .baseUnit("seconds")
+                  .description(
+                      "CPU time of the thread that orders and applies the shard's commands")
+                  .tag("shard", Integer.toString(context.shardId()))
+                  .register(context.meterRegistry());
+            });
     return host;
   }
 

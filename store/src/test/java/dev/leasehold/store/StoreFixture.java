@@ -2,6 +2,7 @@ package dev.leasehold.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.store.control.ShardHosts;
 import dev.leasehold.store.group.StateMachine;
 import dev.leasehold.store.group.StorageView;
 import dev.leasehold.store.node.NodeCoordinator;
@@ -52,6 +53,10 @@ final class StoreFixture implements AutoCloseable {
   final Map<String, ListStateMachine> stateMachines = new ConcurrentHashMap<>();
 
   final Map<String, SimpleMeterRegistry> registries = new TreeMap<>();
+
+  /** By the name of each node with a replica of the control group. */
+  final Map<String, ShardHosts> hosts = new ConcurrentHashMap<>();
+
   final ClusterRouter router;
   long checkpointLogBytes = 20_000;
 
@@ -109,6 +114,13 @@ final class StoreFixture implements AutoCloseable {
               @Override
               public long getHeapBytes() {
                 return heapSizes.getOrDefault(config.name(), Runtime.getRuntime().maxMemory());
+              }
+
+              @Override
+              public StateMachine createControlMachine(
+                  ShardContext context, ShardHosts shardHosts, StorageView view) {
+                hosts.put(config.name(), shardHosts);
+                return createStateMachine(context, view);
               }
 
               @Override

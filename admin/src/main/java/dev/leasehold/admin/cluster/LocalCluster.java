@@ -6,6 +6,7 @@ import dev.leasehold.admin.client.AdminClient;
 import dev.leasehold.admin.client.HttpClients;
 import dev.leasehold.admin.client.WorkerSelector;
 import dev.leasehold.protocol.control.NodeRole;
+import dev.leasehold.store.node.DataDirectory;
 import dev.leasehold.transport.machine.Ports;
 import dev.leasehold.transport.netty.CredentialFiles;
 import dev.leasehold.transport.netty.NodeCredentials;
@@ -130,6 +131,13 @@ public final class LocalCluster implements AutoCloseable {
     return layout.clusterId();
   }
 
+  /** Returns the shards as of the first store node's last save, also while it is down. */
+  public List<Integer> readShardIds() {
+    return DataDirectory.readShardIds(
+        getDataDirectory(getStores().getFirst().name()), getShardCount());
+  }
+
+  /** Returns the number of shards with which the cluster was created. */
   public int getShardCount() {
     return layout.shardCount();
   }

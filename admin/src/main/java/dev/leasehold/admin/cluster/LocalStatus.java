@@ -71,7 +71,7 @@ final class LocalStatus {
                       ? "the cluster has no admin token yet"
                       : e.getMessage());
       ArrayNode shards = status.putArray("shards");
-      for (int id = 0; id < cluster.getShardCount(); id++) {
+      for (int id : cluster.readShardIds()) {
         shards.addObject().put("id", id).putNull("leader").putArray("replicas");
       }
       return status;

@@ -95,6 +95,19 @@ public final class ClusterApi {
         .toList();
   }
 
+  /** Returns the progress of the addition or removal of shards. */
+  public JsonNode getShardChange() {
+    return get("/v1/admin/shards/change");
+  }
+
+  public void addShards(int finalShardCount) {
+    post("/v1/admin/shards/add", Map.of("shardCount", finalShardCount));
+  }
+
+  public void removeShards(List<Integer> shardIds) {
+    post("/v1/admin/shards/remove", Map.of("ids", shardIds));
+  }
+
   public boolean hasRelease() {
     return get("/v1/admin/releases").required("activeRelease").intValue() > 0;
   }

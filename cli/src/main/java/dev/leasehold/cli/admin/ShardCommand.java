@@ -1,6 +1,7 @@
 package dev.leasehold.cli.admin;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.leasehold.admin.client.AdminClient;
 import dev.leasehold.cli.Table;
 import dev.leasehold.protocol.shard.Frame;
@@ -26,6 +27,15 @@ public final class ShardCommand {
   private static final String CHANGE_PATH = "/v1/admin/shards/change";
   private static final String FOOTER =
       "%nThe cluster does the work, also if this command ends or a node fails. 'shard wait' follows it again.";
+
+  /** Returns a copy of a shard's row for a table, which has room for two ranges. */
+  public static ObjectNode shortenRanges(JsonNode shard) {
+    ObjectNode row = shard.deepCopy();
+    JsonNode ranges = shard.path("ranges");
+    return ranges.size() > 2
+        ? row.put("ranges", ranges.get(0).asText() + " and " + (ranges.size() - 1) + " more")
+        : row;
+  }
 
   /** Returns one line about a {@code shardChange} of the admin API, or "" if there is no change. */
   public static String formatChange(JsonNode change) {
@@ -159,13 +169,19 @@ public final class ShardCommand {
       List<String> parts = new ArrayList<>();
       parts.add(
           Table.format(
-              report.path("shards"),
+              report
+                  .path("shards")
+                  .valueStream()
+                  .<JsonNode>map(ShardCommand::shortenRanges)
+                  .toList(),
               "id",
               "ranges",
+              "hashPercent",
               "leader",
               "objectCount",
               "activeObjectCount",
               "recordsPerSecond",
+              "leaderLoadPercent",
               "queuedInputCount"));
       parts.add(Table.format(List.of(report), "mapVersion", "usesPartitionKeys"));
       if (!formatChange(report.path("shardChange")).isEmpty()) {

@@ -63,7 +63,7 @@ final class ClusterStatusCommand implements Callable<Integer> {
   private static String formatShards(JsonNode status) {
     List<JsonNode> rows = new ArrayList<>();
     for (JsonNode shard : status.path("shards")) {
-      ObjectNode row = shard.deepCopy();
+      ObjectNode row = ShardCommand.shortenRanges(shard);
       if (shard.has("workers")) {
         row.put("workers", shard.path("workers").size() + " of " + shard.path("cell").size());
         ArrayNode zones = row.putArray("workerZones");
@@ -81,6 +81,8 @@ final class ClusterStatusCommand implements Callable<Integer> {
         "replicas",
         "objectCount",
         "queuedInputCount",
+        "leaderLoadPercent",
+        "workerLoadPercent",
         "workers",
         "workerZones");
   }

@@ -139,7 +139,7 @@ final class ClusterUpCommand implements Callable<Integer> {
     LocalCluster cluster = LocalCluster.open(dataDirectory);
     validateReplicaCount(
         Math.max(cluster.getStores().size(), Objects.requireNonNullElse(storeCount, 0)));
-    warnIfIgnored("--shards", shardCount, cluster.getShardCount());
+    warnIfIgnored("--shards", shardCount, cluster.readShardIds().size());
     while (storeCount != null && cluster.getStores().size() < storeCount) {
       cluster.addNode(NodeRole.STORE);
     }

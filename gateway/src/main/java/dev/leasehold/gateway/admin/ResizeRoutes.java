@@ -61,6 +61,7 @@ final class ResizeRoutes {
         Math.ceilDiv(100 * progress.remainingHashCount(), Math.max(1, plan.hashCountToMove()));
     return change
         .put("movedPercent", Math.max(0, 100 - remainingPercent))
+        .put("maxPauseMillis", progress.maxPauseMillis())
         .put("activity", progress.activity())
         .put("lastError", progress.lastError());
   }

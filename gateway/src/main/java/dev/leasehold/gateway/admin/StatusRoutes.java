@@ -114,10 +114,21 @@ final class StatusRoutes {
       ShardResponse response = responses.get(index).join();
       ObjectNode row = shardRows.addObject().put("id", shardId);
       shardMap.formatRanges(shardId).forEach(row.putArray("ranges")::add);
+      long hashCount =
+          shardMap.listRanges(shardId).stream()
+              .mapToLong(range -> range.endHash() - range.firstHash())
+              .sum();
+      row.put("hashPercent", Math.round(1000.0 * hashCount / ShardMap.HASH_LIMIT) / 10.0);
       describeGroup(row, shardId, response instanceof ShardResponse.Status, nodes);
       cells.describeShard(row, shardId, response);
       if (response instanceof ShardResponse.Status shard) {
-        row.put("objectCount", shard.objectCount())
+        row.put(
+                "leaderLoadPercent",
+                hasControlLeader
+                    ? Math.round(100 * NodeStatistics.findSequencerLoad(nodes, shardId))
+                    : null)
+            .put("workerLoadPercent", Math.round(100 * NodeStatistics.computeWorkerLoad(shard)))
+            .put("objectCount", shard.objectCount())
             .put("unownedObjectCount", shard.unownedObjectCount())
             .put("openWorkCount", shard.openWorkCount())
             .put("queuedInputCount", shard.queuedInputCount())

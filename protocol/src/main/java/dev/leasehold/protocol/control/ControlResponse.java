@@ -66,6 +66,8 @@ public sealed interface ControlResponse {
    * The state of the change of shards.
    *
    * @param remainingHashCount the part of {@link ShardPlan#hashCountToMove} that has not moved
+   * @param maxPauseMillis the longest pause of a slice in the latest change, as far as this leader
+   *     knows
    * @param activity what the leader is doing or waiting for; null if nothing
    * @param lastError why the latest step failed, unless one has succeeded since
    */
@@ -73,6 +75,7 @@ public sealed interface ControlResponse {
   record ShardProgress(
       ShardPlan plan,
       long remainingHashCount,
+      long maxPauseMillis,
       @Nullable String activity,
       @Nullable String lastError)
       implements ControlResponse {}

@@ -92,6 +92,7 @@ final class ControlLeader implements Leader {
             machine,
             router,
             publisher,
+            monitor,
             change -> {
               CompletableFuture<ControlResponse> result = new CompletableFuture<>();
               proposeChange(new ControlRequest.Change(random.nextLong(), change), result::complete);

@@ -1,6 +1,7 @@
 package dev.leasehold.store.control;
 
 import dev.leasehold.protocol.ShardMap;
+import dev.leasehold.protocol.control.NodeStatistics;
 import dev.leasehold.protocol.control.ShardPlan;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
@@ -12,6 +13,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,16 +25,21 @@ final class LoadSampler {
   private static final long INTERVAL_NANOS = 5_000_000_000L;
 
   /** Above this utilization, queues begin to add latency. */
-  private static final int BUSY_PERMILLE = 600;
+  private static final double BUSY_LOAD = 0.6;
 
   private record Sample(double[] bucketLoads, Set<Integer> busyShardIds) {}
 
   private final ClusterRouter router;
+  private final IntToDoubleFunction sequencerLoads;
   private final Deque<Sample> samples = new ArrayDeque<>();
   private long nextSampleNanos;
   private boolean hasNewSample;
 
-  LoadSampler(ClusterRouter router) {
+  /**
+   * @param sequencerLoads returns the load of a shard's sequencer, from 0 to 1
+   */
+  LoadSampler(ClusterRouter router, IntToDoubleFunction sequencerLoads) {
+    this.sequencerLoads = sequencerLoads;
     this.router = router;
     nextSampleNanos = router.getLoop().getNanoTime() + INTERVAL_NANOS;
   }
@@ -82,7 +89,8 @@ final class LoadSampler {
               Set<Integer> busyShardIds = new TreeSet<>(statuses.keySet());
               busyShardIds.removeIf(
                   id ->
-                      !(statuses.get(id) instanceof ShardResponse.Status status && isBusy(status)));
+                      !(statuses.get(id) instanceof ShardResponse.Status status
+                          && isBusy(id, status)));
               if (busyShardIds.isEmpty()) {
                 samples.clear();
               } else {
@@ -93,12 +101,9 @@ final class LoadSampler {
             });
   }
 
-  private static boolean isBusy(ShardResponse.Status status) {
-    return status.registrations().stream()
-            .mapToInt(ShardResponse.RegistrationStatus::loadPermille)
-            .average()
-            .orElse(0)
-        >= BUSY_PERMILLE;
+  private boolean isBusy(int shardId, ShardResponse.Status status) {
+    return Math.max(sequencerLoads.applyAsDouble(shardId), NodeStatistics.computeWorkerLoad(status))
+        >= BUSY_LOAD;
   }
 
   private void addSample(Collection<ShardResponse> responses, Set<Integer> busyShardIds) {

@@ -8,6 +8,7 @@ import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.control.ControlChange;
 import dev.leasehold.protocol.control.ControlRequest;
 import dev.leasehold.protocol.control.ControlResponse;
+import dev.leasehold.protocol.control.NodeStatistics;
 import dev.leasehold.protocol.control.ShardCatalog;
 import dev.leasehold.protocol.control.ShardPlan;
 import dev.leasehold.protocol.shard.ShardRequest;
@@ -67,6 +68,7 @@ final class ShardController {
 
   private @Nullable String activity;
   private @Nullable String lastError;
+  private long maxPauseMillis;
   private long planChangeNanos;
   private long retryNanos;
   private long retryDelayNanos = MIN_RETRY_DELAY_NANOS;
@@ -80,6 +82,7 @@ final class ShardController {
       ControlStateMachine machine,
       ClusterRouter router,
       SettingsPublisher publisher,
+      NodeMonitor monitor,
       Function<ControlChange, CompletableFuture<Void>> proposer) {
     this.machine = machine;
     this.router = router;
@@ -88,7 +91,10 @@ final class ShardController {
     loop = router.getLoop();
     hosts = machine.getHosts();
     locks = new ShardMapLocks(loop::getNanoTime, getPlan().step() != null);
-    sampler = new LoadSampler(router);
+    sampler =
+        new LoadSampler(
+            router,
+            shardId -> NodeStatistics.findSequencerLoad(monitor.listNodes().nodes(), shardId));
     planChangeNanos = loop.getNanoTime();
     retryNanos = planChangeNanos;
     publishPlan();
@@ -137,6 +143,7 @@ final class ShardController {
     return new ControlResponse.ShardProgress(
         plan,
         ResizePlanner.countSurplusHashes(hosts.getShardMap(), plan.quotas()),
+        Math.max(maxPauseMillis, runner == null ? 0 : runner.getMaxPauseMillis()),
         runner == null ? activity : runner.getActivity(),
         lastError);
   }
@@ -176,6 +183,7 @@ final class ShardController {
     if (runner != null) {
       runner.abortMove();
     }
+    maxPauseMillis = 0;
     lastError = null;
     retryNanos = loop.getNanoTime();
     ShardMap shardMap = hosts.getShardMap();
@@ -362,6 +370,7 @@ final class ShardController {
               if (getPlan().step() == null) {
                 LOGGER.info("Finished {}", requireNonNull(runner).getActivity());
                 endedSuspension = runner.findStableMap();
+                maxPauseMillis = Math.max(maxPauseMillis, runner.getMaxPauseMillis());
                 runner = null;
                 locks.endChange();
                 recordOutcome(

@@ -49,6 +49,7 @@ final class StepRunner {
   private final long startNanos;
   private long lastRequestNumber;
   private long turnStartNanos;
+  private long maxPauseMillis;
   private boolean hasBegun;
   private boolean isAborting;
 
@@ -95,6 +96,10 @@ final class StepRunner {
   /** Ends a move after its current slice. Other steps are short, and run to their end. */
   void abortMove() {
     isAborting = true;
+  }
+
+  long getMaxPauseMillis() {
+    return maxPauseMillis;
   }
 
   String getActivity() {
@@ -163,6 +168,9 @@ final class StepRunner {
       return CompletableFuture.completedFuture(Optional.empty());
     }
     hasBegun = true;
+    if (status.moveId() == plan.stepNumber()) {
+      maxPauseMillis = Math.max(maxPauseMillis, status.maxPauseMillis());
+    }
     hosts.adoptShardMap(status.shardMap());
     if (status.stage() == ShardResponse.MoveStage.ENDED) {
       boolean isComplete = status.shardMap().ownsRange(move.destinationShardId(), move.range());

@@ -267,6 +267,12 @@ public final class DataDirectory implements AutoCloseable {
     return identity != null && identity.formatVersion() < FormatVersions.BASE_VERSION;
   }
 
+  /** Returns the shards that the node in {@code root} has saved, or else the initial ones. */
+  public static List<Integer> readShardIds(Path root, int initialShardCount) {
+    return new GroupDirectories(root.resolve(GROUPS_DIRECTORY), initialShardCount)
+        .getCatalog().entries().stream().map(ShardCatalog.Entry::shardId).toList();
+  }
+
   /** Returns the saved members of the stopped node in {@code root}. */
   public static List<StoreMember> readMembers(Path root) throws IOException {
     Identity identity = readIdentity(root);

@@ -77,11 +77,14 @@ final class ReplicaPlacement {
 
   /** Returns the nodes for a further group. */
   List<String> placeNewGroup(int groupId) {
+    // The configuration would be that of a deleted shard with this ID.
+    Map<Integer, GroupConfiguration> configurations = new HashMap<>(inputs.configurations());
+    configurations.remove(groupId);
     return new ReplicaPlacement(
             new Inputs(
                 Stream.concat(inputs.groupIds().stream(), Stream.of(groupId)).distinct().toList(),
                 inputs.members(),
-                inputs.configurations(),
+                configurations,
                 inputs.stoppedNames(),
                 inputs.fullNames()))
         .getReplicaNames(groupId);

@@ -15,9 +15,28 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class CellPlannerTest {
+  @Test
+  void keepsWorkersOnSourceWhileRangesMove() {
+    Map<String, @Nullable String> zones = new TreeMap<>();
+    IntStream.range(0, 32).forEach(index -> zones.put("worker-" + index, "zone-" + index % 3));
+    List<Integer> finalIds = List.of(0, 1, 2, 3);
+    CellAssignment cells = CellPlanner.assignWorkers(CellAssignment.EMPTY, List.of(0), zones);
+
+    for (int round = 0; round < 20; round++) {
+      cells =
+          CellPlanner.keepPreviousShards(
+              cells, CellPlanner.assignWorkers(cells, finalIds, zones), finalIds);
+    }
+
+    assertThat(cells.version()).isLessThanOrEqualTo(4);
+    assertThat(cells.listCell(0)).hasSize(32);
+    assertThat(cells.listCell(3)).hasSizeBetween(8, 10);
+  }
+
   private final Map<String, String> zones = new TreeMap<>();
 
   @Test

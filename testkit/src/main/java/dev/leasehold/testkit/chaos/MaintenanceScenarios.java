@@ -96,7 +96,7 @@ final class MaintenanceScenarios {
                                 .toList()
                                 .equals(List.of("a", "b", "c")))
                     .count()
-                == run.nodes.getShardCount());
+                == run.nodes.readShardIds().size());
     requireNoFailedAttempt(run.finishAndCheck());
   }
 
@@ -132,7 +132,7 @@ final class MaintenanceScenarios {
   }
 
   /** Exempts only the attempts that were sent to a worker between its SIGTERM and its readiness. */
-  private static void requireNoFailedAttempt(History history) {
+  static void requireNoFailedAttempt(History history) {
     List<HistoryEvent.Fault> faults = history.listEvents(HistoryEvent.Fault.class);
     Set<Long> exemptIds =
         history.listEvents(HistoryEvent.Invocation.class).stream()

@@ -34,6 +34,10 @@ public enum Scenario {
   GATEWAY_FAILURE,
   /** Needs so many workers that some do not serve shard 0. */
   CELL_LOSS,
+  /** Leaves the cluster with as many shards, but other IDs. */
+  RESIZE,
+  /** Likewise. */
+  RESIZE_FAULTS,
   /** Leaves the cluster with a fourth worker. */
   SCALE_OUT,
   /** Leaves the cluster with a fourth store node. */
@@ -72,6 +76,8 @@ public enum Scenario {
         case HOT_SWAP -> MaintenanceScenarios.deployMigration(run);
         case SCALE_OUT -> MaintenanceScenarios.addWorker(run);
         case ZONES -> MaintenanceScenarios.assignZones(run);
+        case RESIZE -> new ResizeScenarios(run).resizeCluster();
+        case RESIZE_FAULTS -> new ResizeScenarios(run).resizeUnderFaults();
         case GATEWAY_FAILURE -> CellScenarios.failGateway(run);
         case CELL_LOSS -> CellScenarios.killCell(run);
         case RANDOM -> new RandomFaults(run).injectFaults();

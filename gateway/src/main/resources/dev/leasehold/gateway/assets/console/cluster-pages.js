@@ -114,9 +114,9 @@ function createQuantileSeries(histogram) {
 
 /**
  * @param {Page} page
- * @param {{ nodes: any[], shards: any[], activeRelease: number, ticksPaused: boolean, disabledMethods: string[], error?: string }} status
+ * @param {{ nodes: any[], shards: any[], shardChange?: ShardChange, activeRelease: number, ticksPaused: boolean, disabledMethods: string[], error?: string }} status
  */
-function renderStatus(page, { nodes, shards, activeRelease, ticksPaused, disabledMethods, error }) {
+function renderStatus(page, { nodes, shards, shardChange, activeRelease, ticksPaused, disabledMethods, error }) {
   page.setError("control group", error);
   // Each shard contributes to both the stored and the active objects.
   const hasAllShards = shards.every((shard) => "objectCount" in shard);
@@ -140,12 +140,25 @@ function renderStatus(page, { nodes, shards, activeRelease, ticksPaused, disable
   });
   renderTable(page.findElement("#shards"), shards, {
     Shard: (shard) => shard.id,
+    Ranges: ({ hashPercent, ranges }) =>
+      `${hashPercent}% in ${ranges.length === 1 ? ranges[0] : `${ranges.length} ranges`}`,
     Leader: (shard) => shard.leader ?? createWarning("none"),
     Replicas: (shard) => shard.replicas.join(", "),
     Objects: (shard) => shard.objectCount,
     Queued: (shard) => shard.queuedInputCount,
+    "Leader load %": (shard) => shard.leaderLoadPercent ?? undefined,
+    "Worker load %": (shard) => shard.workerLoadPercent,
     Workers: describeCell,
   });
+  page.findElement("#shard-change").textContent = shardChange ? describeChange(shardChange) : "";
+}
+
+/** @typedef {{ resizing: boolean, finalShards: number[], movedPercent: number, activity: string | null }} ShardChange */
+
+/** @param {ShardChange} change */
+function describeChange({ resizing, finalShards, movedPercent, activity }) {
+  const progress = resizing && `Changing to shards ${finalShards.join(", ")}: ${movedPercent}% moved`;
+  return [progress, activity].filter(Boolean).join("; ");
 }
 
 /** @param {{ cell: string[], workers?: string[], workerCountsByZone?: Record<string, number> }} shard */
