@@ -123,6 +123,18 @@ tests:
       - { alertname: LeaseholdKeptChanges, eval_time: 30m }
   - interval: 30s
     input_series:
+      - series: leasehold_lock_age_seconds{instance="a"}
+        values: 1x10 31+30x10
+    alert_rule_test:
+      - { alertname: LeaseholdOldLock, eval_time: 4m }
+      - alertname: LeaseholdOldLock
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: { instance: a }
+            exp_annotations:
+              { summary: "An object on a waits for an exchange's decision. Check that every shard is up." }
+  - interval: 30s
+    input_series:
       - series: leasehold_script_errors_total{release="7"}
         values: 0+1x20 80+60x60
     alert_rule_test:

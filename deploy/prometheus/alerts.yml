@@ -89,6 +89,10 @@ groups:
           or (leasehold_script_kept_changes_total > 0 unless leasehold_script_kept_changes_total offset 15m))
         annotations:
           summary: "{{ $labels.function }} failed after a wait and a change, which stays. See 'leasehold logs'."
+      - alert: LeaseholdOldLock
+        expr: leasehold_lock_age_seconds > 30
+        annotations:
+          summary: "An object on {{ $labels.instance }} waits for an exchange's decision. Check that every shard is up."
       - alert: LeaseholdScriptErrors
         expr: sum by (job, release) (rate(leasehold_script_errors_total[2m])) > 1
         for: 2m

@@ -61,15 +61,18 @@ async function selectOffer(session, name, stock) {
  *
  * @param {Session} session
  * @param {string[]} words a name or "@" and a player's key, followed by the text
+ * @param {(player: string) => string} formatCommand for the list of players that share a name
  * @returns {Promise<{id: string, wordCount: number}>}
  */
-async function selectListener(session, words) {
+async function selectPlayer(session, words, formatCommand) {
   if (/^@[\w-]+$/.test(words[0] ?? "")) return { id: `player/${words[0].slice(1)}`, wordCount: 1 };
   /** @type {{id: string, name: string, x: number, y: number, wordCount: number}[]} */
   const players = await session.callObject(session.status.room, "searchPlayers", { text: words.join(" ") });
   if (players.length === 0) throw new Error("You see no such player.");
   if (players.length === 1) return players[0];
-  const lines = players.map(({ id, name, x, y }) => `${name} at ${x} ${y}: whisper ${id.replace("player/", "@")} TEXT`);
+  const lines = players.map(
+    ({ id, name, x, y }) => `${name} at ${x} ${y}: ${formatCommand(id.replace("player/", "@"))}`,
+  );
   throw new Error(["Which one?", ...lines].join("\n"));
 }
 
@@ -126,9 +129,18 @@ const COMMANDS = {
     usage: "PLAYER TEXT",
     keepsAllWords: true,
     async run(session, words) {
-      const listener = await selectListener(session, words);
+      const listener = await selectPlayer(session, words, (player) => `whisper ${player} TEXT`);
       const text = words.slice(listener.wordCount).join(" ");
       await session.callPlayer("whisper", { listener: listener.id, text });
+    },
+  },
+  heal: {
+    usage: "PLAYER",
+    keepsAllWords: true,
+    async run(session, words) {
+      const target = await selectPlayer(session, words, (player) => `heal ${player}`);
+      const { amount } = await session.callPlayer("heal", { target: target.id });
+      return `You give up ${amount} health.`;
     },
   },
   attack: {

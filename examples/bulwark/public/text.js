@@ -18,8 +18,10 @@ const REFUSAL_MESSAGES = {
   not_holder: () => "Somebody else was faster.",
   not_joined: () => "You are still on your way in. Try again in a moment.",
   not_listed: () => "That is no longer on offer.",
+  not_wounded: () => "That player is unhurt.",
   rejected: () => "It does not fit.",
   too_expensive: ({ price }) => `That costs ${price} gold.`,
+  too_weak: () => "You are too weak for that.",
 };
 
 /** @type {Record<string, string | undefined>} */
@@ -87,6 +89,8 @@ export function describeEvent(event, data, getName) {
   switch (event) {
     case "said":
       return [`${name} says: ${data.text}`, "chat"];
+    case "healed":
+      return [`Another player gives you ${data.amount} health.`, "chat"];
     case "whispered":
       return [`${name} whispers to ${data.listenerName}: ${data.text}`, "chat"];
     case "sold":

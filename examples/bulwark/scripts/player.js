@@ -7,6 +7,7 @@ import { AUCTION_HOUSE, START_ROOM, START_ZONE } from "./lib/millbrook.js";
 
 const MAX_HEALTH = 100;
 const MAX_PRICE = 999_999_999;
+const HEALED_AMOUNT = 10;
 const STARTING_GOLD = 100;
 const UNARMED_DAMAGE = 4;
 /** @type {Record<string, number | undefined>} */
@@ -189,6 +190,30 @@ export default defineObject({
       ctx.send(state.room, "reportHit", hit);
     },
 
+    /** Passes own health to another player. Both change, or neither. @param {{target: string}} args */
+    async heal(ctx, args) {
+      const target = requireId("target", args.target, "player");
+      const { result } = await ctx.exchange(() => ({
+        calls: [{ object: target, method: "receiveHealth", args: { room: getRoom(ctx) } }],
+        commit([amount]) {
+          if (ctx.state.health <= amount) refuse("too_weak");
+          ctx.state.health -= amount;
+          return { amount };
+        },
+      }));
+      return result;
+    },
+
+    /** Returns the health that it has gained. @param {{room: string}} args */
+    receiveHealth(ctx, { room }) {
+      const { state } = ctx;
+      if (!state.isOnline || state.room !== room) refuse("not_here", { id: ctx.id });
+      const amount = Math.min(HEALED_AMOUNT, MAX_HEALTH - state.health) || refuse("not_wounded");
+      state.health += amount;
+      ctx.emit("healed", { amount });
+      return amount;
+    },
+
     /** @param ctx @param {{item: string}} args */
     take: (ctx, { item }) => moveItem(ctx, { item: requireItem(item), from: getRoom(ctx), to: ctx.id }),
 
@@ -268,6 +293,7 @@ export default defineObject({
     say: "self",
     whisper: "self",
     attack: "self",
+    heal: "self",
     take: "self",
     drop: "self",
     pack: "self",

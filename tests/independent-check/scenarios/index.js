@@ -5,6 +5,7 @@ import { creation } from "./creation.js";
 import { paging } from "./paging.js";
 import { replay } from "./replay.js";
 import { timers } from "./timers.js";
+import { transactions } from "./transactions.js";
 
 /** @import { Snapshot } from "../record.js" */
 /** @import { RoundClient } from "../rounds.js" */
@@ -17,4 +18,4 @@ import { timers } from "./timers.js";
  */
 
 /** @type {Record<string, Scenario>} */
-export const SCENARIOS = { timers, capacity, paging, creation, containment, replay };
+export const SCENARIOS = { timers, capacity, paging, creation, containment, replay, transactions };

@@ -189,7 +189,19 @@ public interface ScriptInstance {
    */
   StepResult previewHook(LoadedRelease release, Invocation invocation, ScriptHost host);
 
+  /**
+   * Like {@link #previewHook}, for the method or query of an exchange's call, which must be the
+   * first preview. All its effects reach {@code host}, which keeps them until the decision.
+   */
+  CallPreview previewCall(LoadedRelease release, Invocation invocation, ScriptHost host);
+
   void undoPreviews();
+
+  /**
+   * Applies and logs the changes of the latest {@link #previewCall}, which an earlier instance may
+   * have run. The state must be the one that the call saw. Runs no script, so it cannot fail.
+   */
+  void applyCallChanges(byte[] changes);
 
   /**
    * Returns the {@link StoreConstraints#getMinHandlerId} under which an operation began, or 0 if
@@ -221,8 +233,10 @@ public interface ScriptInstance {
   /**
    * Runs the {@code commit} callback, if any, of the latest plan. After a failure, the worker
    * aborts the exchange and calls {@link #reject}.
+   *
+   * @param callResults a JSON array with the results of the plan's calls; empty if it has none
    */
-  PlanResult runCommit(long handlerId, int operationIndex, ScriptHost host);
+  PlanResult runCommit(long handlerId, int operationIndex, byte[] callResults, ScriptHost host);
 
   /** Ends a handler without running script code. Returns null if it is gone. Needs no release. */
   @Nullable StepResult terminateHandler(long handlerId, Failure failure);

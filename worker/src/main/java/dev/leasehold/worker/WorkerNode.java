@@ -154,6 +154,17 @@ public final class WorkerNode implements AutoCloseable {
         "leasehold.mailbox.inputs",
         "Calls and messages waiting in mailboxes",
         ExecutorStatus::queuedInputCount);
+    Gauge.builder(
+            "leasehold.lock.age",
+            () ->
+                node.streamExecutors()
+                        .mapToLong(executor -> executor.getStatus().maxLockAgeMillis())
+                        .max()
+                        .orElse(0)
+                    / 1e3)
+        .baseUnit("seconds")
+        .description("Age of the oldest exchange that has locked an object of this worker")
+        .register(meters);
     node.registerGauge(
         meters,
         "leasehold.executor.load",

@@ -9,6 +9,7 @@ import dev.leasehold.object.audit.AuditReport;
 import dev.leasehold.object.bulk.ObjectHistory;
 import dev.leasehold.object.bulk.ObjectLine;
 import dev.leasehold.object.bulk.ObjectLineWriter;
+import dev.leasehold.object.exchange.PreparedCall;
 import dev.leasehold.object.inventory.AssetLedger;
 import dev.leasehold.object.log.ObjectLog;
 import dev.leasehold.object.schedule.ObjectTimer;
@@ -189,8 +190,12 @@ public final class Exporter {
     ordered.sort(Comparator.comparing(object -> Objects.toString(object.ledger().getHolder(), "")));
     for (DeferredObject object : ordered) {
       ObjectImage image = IMAGE_CODEC.decode(spool.readValue(object.image()));
-      writeLine(
-          image.header(), ObjectLog.load(image.header().objectId(), image.log()), object.ledger());
+      ObjectLog log = ObjectLog.load(image.header().objectId(), image.log());
+      PreparedCall call = audit.findDecidedCall(image.header().objectId());
+      if (call != null) {
+        call.applyToCopy(log);
+      }
+      writeLine(image.header(), log, object.ledger());
     }
     return report;
   }
@@ -217,10 +222,12 @@ public final class Exporter {
     output.write(line);
     LineReader.addToDigest(linesDigest, line);
     ObjectHistory history = ObjectHistory.of(log, ledger.getMoveRecords(), header.flags());
-    // The settlement of an open exchange may have changed the inventory or balances.
+    // The settlement of an open exchange may have changed the state, inventory or balances.
     unspooledHistories.put(
         header.objectId(),
-        ledger.hasAssetChanges() ? history.addChange(lastSkippedVersion) : history);
+        ledger.hasAssetChanges() || log.getScript().hasStateDelta()
+            ? history.addChange(lastSkippedVersion)
+            : history);
     if (unspooledHistories.size() == HISTORY_PAGE_SIZE) {
       spoolHistories();
     }

@@ -42,6 +42,7 @@ import picocli.CommandLine.Option;
     },
     subcommands = {
       CounterBenchCommand.class,
+      TransactionBenchCommand.class,
       ViewBenchCommand.class,
       FeatureBenchCommand.class,
       PlotCommand.class,

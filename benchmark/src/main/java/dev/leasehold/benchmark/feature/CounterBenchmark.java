@@ -3,32 +3,27 @@ package dev.leasehold.benchmark.feature;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.benchmark.access.ClusterApi;
 import dev.leasehold.benchmark.access.TargetCluster;
-import dev.leasehold.benchmark.load.LatencySummary;
 import dev.leasehold.benchmark.load.Parallel;
 import dev.leasehold.benchmark.load.Violations;
 import dev.leasehold.benchmark.load.ZipfDistribution;
 import dev.leasehold.benchmark.measure.ClusterSampler;
 import dev.leasehold.benchmark.measure.ClusterUsage;
-import dev.leasehold.benchmark.measure.Sample;
 import dev.leasehold.benchmark.measure.TickStatus;
 import dev.leasehold.benchmark.workload.ScriptResources;
 import dev.leasehold.transport.machine.Polling;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * The scenarios by which Leasehold is compared with other durable actor runtimes. Each object holds
@@ -71,19 +66,17 @@ public final class CounterBenchmark {
   private final ClusterSampler sampler;
   private final Options options;
 
-  private final Consumer<String> progress;
-  private final SplittableRandom seedSource;
+  private final OperationLoad load;
   private final AtomicLongArray incrementCounts;
   private final Violations violations = new Violations();
-  private final List<OperationReport.Row> rows = new ArrayList<>();
 
   public CounterBenchmark(TargetCluster cluster, Options options, Consumer<String> progress) {
     this.options = options;
-    this.progress = progress;
     api = cluster.getApi();
     sampler = new ClusterSampler(cluster);
 
-    seedSource = new SplittableRandom(options.seed());
+    load =
+        new OperationLoad(sampler, options.duration(), options.warmUp(), options.seed(), progress);
     incrementCounts = new AtomicLongArray(options.objectCount());
   }
 
@@ -96,20 +89,20 @@ public final class CounterBenchmark {
     for (Scenario scenario : options.scenarios()) {
       switch (scenario) {
         case CALLS -> {
-          warmUp(
+          load.warmUp(
               Collections.max(options.concurrencyLevels()),
               random -> incrementCounter(random.nextInt(options.objectCount())));
           measureCalls("uniform", new ZipfDistribution(options.objectCount(), 0));
           measureCalls("Zipf", new ZipfDistribution(options.objectCount(), 1));
         }
         case HOT -> {
-          warmUp(LOW_CONCURRENCY, _ -> incrementCounter(0));
-          runClosedLoop("hot object", 1, _ -> incrementCounter(0));
-          runClosedLoop("hot object", LOW_CONCURRENCY, _ -> incrementCounter(0));
+          load.warmUp(LOW_CONCURRENCY, _ -> incrementCounter(0));
+          load.runClosedLoop("hot object", 1, _ -> incrementCounter(0));
+          load.runClosedLoop("hot object", LOW_CONCURRENCY, _ -> incrementCounter(0));
         }
         case CHAIN -> {
-          warmUp(LOW_CONCURRENCY, this::callChain);
-          runOpenLoop("chain of 5", options.chainsPerSecond(), this::callChain);
+          load.warmUp(LOW_CONCURRENCY, this::callChain);
+          load.runOpenLoop("chain of 5", options.chainsPerSecond(), this::callChain);
         }
         case TICKS -> {
           List<Integer> objectCounts = options.tickingObjectCounts();
@@ -127,21 +120,21 @@ public final class CounterBenchmark {
                 formatId(index),
                 incrementCounts.get(index),
                 api.call(formatId(index), "getCounter", Map.of()).longValue()));
-    return new OperationReport(rows, violations.getCount(), violations.getExamples());
+    return new OperationReport(load.getRows(), violations.getCount(), violations.getExamples());
   }
 
   private void measureCalls(String name, ZipfDistribution keys) {
     Consumer<RandomGenerator> operation = random -> incrementCounter(keys.drawRank(random));
     double peakRate = 0;
     for (int concurrency : options.concurrencyLevels()) {
-      runClosedLoop(name + " calls", concurrency, operation);
-      peakRate = Math.max(peakRate, rows.getLast().operationsPerSecond());
+      load.runClosedLoop(name + " calls", concurrency, operation);
+      peakRate = Math.max(peakRate, load.getRows().getLast().operationsPerSecond());
     }
-    runOpenLoop(name + " calls", 0.3 * peakRate, operation);
+    load.runOpenLoop(name + " calls", 0.3 * peakRate, operation);
   }
 
   private void measureTicks(int objectCount, Duration warmUp) {
-    String idPrefix = "counter/ticking-" + rows.size() + "-";
+    String idPrefix = "counter/ticking-" + load.getRows().size() + "-";
     long[] startNanos = new long[objectCount];
     long earliestStartNanos = System.nanoTime();
     Parallel.forEachIndex(
@@ -152,8 +145,8 @@ public final class CounterBenchmark {
           startNanos[index] = System.nanoTime();
         });
     Polling.sleepFor(warmUp.plusNanos(TICK_INTERVAL_NANOS));
-    ClusterUsage usage = observeCluster(new AtomicBoolean());
-    addRow("ticks of " + objectCount + " objects", usage.tickLateness(), usage);
+    ClusterUsage usage = load.observeCluster(new AtomicBoolean());
+    load.addRow("ticks of " + objectCount + " objects", usage.tickLateness(), usage);
     TickStatus status =
         TickStatus.waitUntilOnSchedule(
             objectCount, () -> sampler.measureTickLateness(Duration.ofNanos(TICK_INTERVAL_NANOS)));
@@ -172,76 +165,6 @@ public final class CounterBenchmark {
               Math.clamp(result.path("tickNumber").longValue(), minCount, maxCount),
               result.path("counter").longValue());
         });
-  }
-
-  /** Repeats {@code operation} in a closed loop, because a low rate would leave code uncompiled. */
-  private void warmUp(int concurrency, Consumer<RandomGenerator> operation) {
-    long endNanos = System.nanoTime() + options.warmUp().toNanos();
-    Parallel.forEach(
-        Stream.generate(seedSource::split).limit(concurrency).toList(),
-        random -> {
-          while (System.nanoTime() - endNanos < 0) {
-            operation.accept(random);
-          }
-        });
-  }
-
-  private void runClosedLoop(String name, int concurrency, Consumer<RandomGenerator> operation) {
-    var latencies = new LatencySummary.Recorder();
-    var isMeasuring = new AtomicBoolean();
-    CompletableFuture<ClusterUsage> usage =
-        CompletableFuture.supplyAsync(
-            () -> observeCluster(isMeasuring), Thread::startVirtualThread);
-    Parallel.forEach(
-        Stream.generate(seedSource::split).limit(concurrency).toList(),
-        random -> {
-          while (!usage.isDone()) {
-            long startNanos = System.nanoTime();
-            operation.accept(random);
-            if (isMeasuring.get()) {
-              latencies.recordNanos(System.nanoTime() - startNanos);
-            }
-          }
-        });
-    addRow(name + ", concurrency " + concurrency, latencies.summarize(), usage.join());
-  }
-
-  private void runOpenLoop(String name, double rate, Consumer<RandomGenerator> operation) {
-    var latencies = new LatencySummary.Recorder();
-    var isMeasuring = new AtomicBoolean();
-    CompletableFuture<ClusterUsage> usage =
-        CompletableFuture.supplyAsync(
-            () -> observeCluster(isMeasuring), Thread::startVirtualThread);
-    List<CompletableFuture<?>> operations = new ArrayList<>();
-    long startNanos = System.nanoTime();
-    while (!usage.isDone()) {
-      long dueNanos = startNanos + (long) (operations.size() * 1e9 / rate);
-      Polling.sleepUntil(dueNanos);
-      RandomGenerator random = seedSource.split();
-      var completion =
-          CompletableFuture.runAsync(() -> operation.accept(random), Thread::startVirtualThread);
-      operations.add(
-          isMeasuring.get()
-              ? completion.thenRun(() -> latencies.recordNanos(System.nanoTime() - dueNanos))
-              : completion);
-    }
-    operations.forEach(CompletableFuture::join);
-    addRow(name + ", open loop", latencies.summarize(), usage.join());
-  }
-
-  /** Waits for a steady state, then sets {@code isMeasuring} for the duration of a measurement. */
-  private ClusterUsage observeCluster(AtomicBoolean isMeasuring) {
-    Polling.sleepFor(options.duration().dividedBy(6));
-    Sample start = sampler.takeSample();
-    isMeasuring.set(true);
-    Polling.sleepFor(options.duration());
-    isMeasuring.set(false);
-    return ClusterUsage.computeBetween(start, sampler.takeSample());
-  }
-
-  private void addRow(String name, LatencySummary latency, ClusterUsage usage) {
-    rows.add(OperationReport.Row.create(name, latency, usage));
-    progress.accept(rows.getLast().formatText());
   }
 
   private void initializeObject(String id, boolean isTicking) {

@@ -94,15 +94,24 @@ declare module "leasehold" {
   /** The argument of an exchange hook. `"item" in leg` tells an item from a transfer. */
   export type Leg = (ItemLeg | Transfer) & { exchangeId: string; initiator: ObjectId };
 
+  /** A method or query of another existing object. It cannot wait, and its changes apply only with the exchange. */
+  export interface ExchangeCall {
+    object: ObjectId;
+    method: string;
+    args?: unknown;
+  }
+
   export interface ExchangeTerms<R> {
+    /** At most 100, and one per object. */
+    calls?: readonly ExchangeCall[];
     moves?: readonly Move[];
     transfers?: readonly Transfer[];
     creates?: readonly Creation[];
     destroys?: readonly Destruction[];
     /** Conditions that hold at the decision. */
     requires?: readonly Requirement[];
-    /** Runs synchronously in the deciding turn. A throw cancels the whole exchange. */
-    commit?(): R;
+    /** Runs synchronously in the deciding turn, with the results of `calls`. A throw cancels the whole exchange. */
+    commit?(results: any[]): R;
   }
 
   export interface ExchangeResult<R> {
@@ -169,7 +178,7 @@ declare module "leasehold" {
     readonly balances: Balances;
     /** Sends a one-way message, exactly once if this turn is saved. */
     send(idOrIds: ObjectId | readonly ObjectId[], method: string, args?: unknown): void;
-    /** Moves, creates and destroys items and transfers currency, all or nothing. `plan` is read-only, and runs again before the decision. */
+    /** Calls objects, moves, creates and destroys items and transfers currency, all or nothing. `plan` is read-only, and runs again before the decision. */
     exchange<R = undefined>(plan: () => ExchangeTerms<R>): Promise<ExchangeResult<R>>;
     /** Waits, runs the synchronous `change` in a turn of its own, and resolves to its result. A throw undoes it, except for local variables. */
     atomic<R>(change: () => R extends PromiseLike<unknown> ? never : R): Promise<R>;

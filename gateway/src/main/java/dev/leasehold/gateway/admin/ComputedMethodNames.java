@@ -10,6 +10,7 @@ import java.util.regex.Pattern;
 /**
  * A textual search for uses of {@code call}, {@code send} and {@code setTimer} whose {@code method}
  * argument is not a string literal, or cannot be found because the function may have another name.
+ * The same applies to the {@code method} of an exchange's {@code calls}.
  */
 final class ComputedMethodNames {
   private static final Pattern INVOCATION =
@@ -36,6 +37,11 @@ final class ComputedMethodNames {
   /** What follows the parameters in the definition of a method that has one of the three names. */
   private static final Pattern FUNCTION_BODY = Pattern.compile(" *\\{");
 
+  private static final Pattern CALLS_KEY =
+      Pattern.compile("(?<=[{,])\\s*+calls\\s*+(?:[,}]|:(?!\\s*+\\d))");
+  private static final Pattern METHOD_KEY =
+      Pattern.compile("(?<=[{,])\\s*+method\\s*+(?::(?<value>[^,}]*+)|(?=[,}]))");
+
   private ComputedMethodNames() {}
 
   /** Returns the text of the first such use in {@code source}, up to its method argument. */
@@ -46,7 +52,22 @@ final class ComputedMethodNames {
         .filter(invocation -> invocation.group("builtIn") == null)
         .flatMap(invocation -> describeIfComputed(source, invocation).stream())
         .findFirst()
-        .or(() -> REFERENCE.matcher(source).results().map(use -> use.group().strip()).findFirst());
+        .or(() -> REFERENCE.matcher(source).results().map(use -> use.group().strip()).findFirst())
+        .or(() -> findComputedLeg(source));
+  }
+
+  /** A plan that has {@code calls} and no {@code method} takes its legs from elsewhere. */
+  private static Optional<String> findComputedLeg(String source) {
+    if (!source.contains("exchange") || !CALLS_KEY.matcher(source).find()) {
+      return Optional.empty();
+    }
+    List<MatchResult> keys = METHOD_KEY.matcher(source).results().toList();
+    boolean isComputed =
+        keys.isEmpty()
+            || keys.stream()
+                .map(key -> key.group("value"))
+                .anyMatch(value -> value == null || !LITERAL_NAME.matcher(value).matches());
+    return isComputed ? Optional.of("an exchange's calls") : Optional.empty();
   }
 
   private static Optional<String> describeIfComputed(String source, MatchResult invocation) {

@@ -3,6 +3,7 @@ package dev.leasehold.object.audit;
 import dev.leasehold.object.audit.AuditReport.Violation;
 import dev.leasehold.object.exchange.CutSettlement;
 import dev.leasehold.object.exchange.ExchangeAgent;
+import dev.leasehold.object.exchange.PreparedCall;
 import dev.leasehold.object.inventory.AssetLedger;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that inventories and items agree over a whole world, and adds up its currencies. Add every
@@ -34,6 +36,7 @@ public final class AssetAudit {
   private final Map<String, Position> listedPositions = new LinkedHashMap<>();
 
   private final Map<String, ExchangeAgent> openAgents = new LinkedHashMap<>();
+  private final Map<String, PreparedCall> decidedCalls = new HashMap<>();
   private final Map<String, BigInteger> totals = new TreeMap<>();
   private final List<Violation> violations = new ArrayList<>();
   private long violationCount;
@@ -103,6 +106,14 @@ public final class AssetAudit {
     return existingObjects.contains(objectId);
   }
 
+  /**
+   * Returns the decided call that the object's log has yet to apply, or null. Valid after {@link
+   * #createReport}.
+   */
+  public @Nullable PreparedCall findDecidedCall(String objectId) {
+    return decidedCalls.get(objectId);
+  }
+
   private void addExistingObject(String objectId, AssetLedger ledger) {
     existingObjects.add(objectId);
     String holder = ledger.getHolder();
@@ -129,6 +140,11 @@ public final class AssetAudit {
                 if (position.equals(itemPositions.get(item))) {
                   arrivingItems.put(item, position);
                 }
+              }
+
+              @Override
+              public void onCallDecided(String objectId, PreparedCall call) {
+                decidedCalls.put(objectId, call);
               }
 
               @Override

@@ -28,6 +28,9 @@ public final class CutSettlement {
 
     /** A decided creation or destruction by a plan, which the object has not applied yet. */
     void onExistenceChanged(String objectId, boolean exists);
+
+    /** A decided call that the object has not applied yet. Its balances now include it. */
+    void onCallDecided(String objectId, PreparedCall call);
   }
 
   private CutSettlement() {}
@@ -82,11 +85,17 @@ public final class CutSettlement {
               // A giver or receiver has its reservation exactly until it applies the settlement.
               if (agent != null && state != null && state.getReservingExchanges().contains(id)) {
                 for (ObjectLeg leg : state.getLockedShare(id).objectLegs()) {
-                  if (!(leg instanceof ObjectLeg.VersionCheck)) {
+                  if (leg instanceof ObjectLeg.Creation || leg instanceof ObjectLeg.Destruction) {
                     listener.onExistenceChanged(target, leg instanceof ObjectLeg.Creation);
                   }
                 }
+                // A call's lock excludes the reservations of other exchanges.
+                PreparedCall call = state.getPreparedCall();
                 state.applyChange(new EndReservations(id));
+                if (call != null) {
+                  call.applyBalanceChanges(agent.getLedger());
+                  listener.onCallDecided(target, call);
+                }
                 Participant.applyLegs(target, agent.getLedger(), settlement);
               }
             });

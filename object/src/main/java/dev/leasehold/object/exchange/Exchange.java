@@ -57,7 +57,7 @@ final class Exchange {
 
   final Legs legs;
 
-  /** The first vote that lists move counts, or else the first vote, of each participant. */
+  /** Each participant's vote that has move counts or a call's result, or else its first. */
   final Map<String, ExchangeMessage.Reserved> votes = new LinkedHashMap<>(4);
 
   /** The holder of each receiver and ancestor for which a pin was requested. */

@@ -8,6 +8,7 @@ import dev.leasehold.object.exchange.ExchangeChange.RemoveFirstHook;
 import dev.leasehold.object.exchange.ExchangeChange.RemoveFirstReadyWaiter;
 import dev.leasehold.object.exchange.ExchangeChange.SetImportPending;
 import dev.leasehold.object.inventory.AssetLedger;
+import dev.leasehold.protocol.asset.ObjectLeg;
 import dev.leasehold.protocol.codec.ByteReader;
 import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
@@ -24,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * parallel, the initiator decides in one turn, and then givers, receivers and items settle. An
  * item's position is locked at its holder, not at the item, so the item takes part only in the
  * settlement. Pinning each receiver's ancestors in the same way keeps racing exchanges from closing
- * a containment cycle. Only an item that a plan creates, destroys or requires at a version votes
- * too, and is then {@linkplain #isLocked locked}.
+ * a containment cycle. An object that a plan calls, creates, destroys or requires at a version
+ * votes too, and is then {@linkplain #isLocked locked}.
  *
  * <p>In each turn record, the activation calls any of the methods that take a host, and ends with
  * {@link #writeChanges} if {@link #hasChanges}. Around script code of its own it uses {@link
@@ -144,12 +145,33 @@ public final class ExchangeAgent {
   }
 
   /**
-   * Returns whether an undecided exchange creates or destroys this object, or has checked its
-   * version. Nothing but exchange messages and plans may run meanwhile. That cannot deadlock,
+   * Returns whether an undecided exchange calls, creates or destroys this object, or has checked
+   * its version. Nothing but exchange messages and plans may run meanwhile. That cannot deadlock,
    * because a decision depends on nothing else.
    */
   public boolean isLocked() {
     return state != null && state.getLock() != null;
+  }
+
+  /** Returns when the exchange that has locked this object began, or 0 if none has. */
+  public long getLockTimeMillis() {
+    ExchangeMessage.Reserve lock = state == null ? null : state.getLock();
+    return lock == null ? 0 : lock.id().startTimeMillis();
+  }
+
+  /** Returns what the call of an unsettled exchange has done here, or null. */
+  public @Nullable PreparedCall findPreparedCall() {
+    return state == null ? null : state.getPreparedCall();
+  }
+
+  /** Lists the calls of this object's undecided exchanges, which an attempt may still run. */
+  public List<ObjectLeg.Call> listUndecidedCalls() {
+    return state == null
+        ? List.of()
+        : state.getExchanges().stream()
+            .filter(exchange -> !exchange.isDecided())
+            .flatMap(exchange -> exchange.legs.listCalls().stream())
+            .toList();
   }
 
   /**
@@ -165,7 +187,7 @@ public final class ExchangeAgent {
 
   /** Like {@link #abortExchanges}, with {@code failure}. Returns whether there was any. */
   public boolean rejectExchanges(ExchangeHost host, long handlerId, Failure failure) {
-    return state != null && createInitiator(host).abortExchanges(handlerId, failure);
+    return state != null && createCompletion(host).abortExchanges(handlerId, failure);
   }
 
   /**
@@ -204,10 +226,11 @@ public final class ExchangeAgent {
         host.sendStep(sender, ExchangeMessage.CODEC.encode(new ExchangeMessage.Retried(id)));
       }
       case ExchangeMessage.Retried(ExchangeId id) -> createParticipant(host).handleRetried(id);
+      case ExchangeMessage.Wound wound -> createInitiator(host).handleWound(wound);
       case ExchangeMessage.Vote vote -> createInitiator(host).handleVote(sender, vote);
       case ExchangeMessage.Settled acknowledgement ->
-          createInitiator(host).handleSettled(sender, acknowledgement);
-      case ExchangeMessage.CreateResult result -> createInitiator(host).handleCreateResult(result);
+          createCompletion(host).handleSettled(sender, acknowledgement);
+      case ExchangeMessage.CreateResult result -> createCompletion(host).handleCreateResult(result);
     }
   }
 
@@ -330,7 +353,7 @@ public final class ExchangeAgent {
   public static void refuseStep(ExchangeHost host, String objectId, byte[] step) {
     var failure = ExchangeMessage.EncodedFailure.from(Refusals.unreadableLog(objectId));
     switch (ExchangeMessage.CODEC.decode(step)) {
-      case ExchangeMessage.Reserve(ExchangeId id, int attempt, _, _, _, _, _) ->
+      case ExchangeMessage.Reserve(ExchangeId id, int attempt, _, _, _, _, _, _) ->
           host.sendStep(
               id.initiator(),
               ExchangeMessage.CODEC.encode(
@@ -427,6 +450,11 @@ public final class ExchangeAgent {
 
   private Initiator createInitiator(ExchangeHost host) {
     return new Initiator(objectId, ledger, getOrCreateState(), host);
+  }
+
+  private ExchangeCompletion createCompletion(ExchangeHost host) {
+    return new ExchangeCompletion(
+        objectId, ledger, getOrCreateState(), host, createParticipant(host));
   }
 
   private ExchangeRecovery createRecovery(ExchangeHost host) {

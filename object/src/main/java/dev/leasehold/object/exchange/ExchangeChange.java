@@ -116,4 +116,15 @@ sealed interface ExchangeChange {
 
   @Tag(21)
   record RemoveCheckedParticipant(long sequence, String participant) implements ExchangeChange {}
+
+  /** Follows the {@link AddReservation} of a share with a call, and ends with it. */
+  @Tag(287)
+  record SetPreparedCall(PreparedCall call) implements ExchangeChange {}
+
+  /**
+   * Makes the ready waiters that have calls and are younger than {@code lock} wait for it. To
+   * evaluate and log each of n waiters again after every lock would cost n^2 turns.
+   */
+  @Tag(288)
+  record BlockCallWaiters(ExchangeId lock) implements ExchangeChange {}
 }

@@ -2,6 +2,7 @@ package dev.leasehold.object.exchange;
 
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.asset.Legs;
+import dev.leasehold.protocol.asset.ObjectLeg;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import java.util.List;
 import java.util.function.Consumer;
@@ -56,8 +57,31 @@ public interface ExchangeHost {
    * Runs the {@code commit} callback, if any, of the preceding {@link #runPlan}, and keeps its
    * result for the promise. If it fails, the host undoes its effects, rejects the promise with that
    * error and returns false.
+   *
+   * @param callResults a JSON array with the results of the plan's calls; empty if it has none
    */
-  boolean runCommit(OperationId operation);
+  boolean runCommit(OperationId operation, byte[] callResults);
+
+  /** The outcome of {@link #previewCall}. */
+  sealed interface CallOutcome {}
+
+  /** {@code result} is UTF-8 JSON. */
+  record CallSuccess(byte[] result, PreparedCall call) implements CallOutcome {}
+
+  record CallFailure(Failure failure) implements CallOutcome {}
+
+  /**
+   * Runs {@code call} on this object provisionally. Its changes of script state last until {@link
+   * #undoPreviews}, and it has no other effect.
+   *
+   * @param origin from {@link #encodeOrigin} at {@code caller}
+   */
+  CallOutcome previewCall(String caller, ObjectLeg.Call call, byte[] origin);
+
+  /**
+   * Applies what {@link #previewCall} has returned for the same {@code call} and {@code origin}.
+   */
+  void applyCall(ObjectLeg.Call call, byte[] origin, PreparedCall prepared);
 
   /**
    * Returns whether the object's type may define {@code hook}. If the release lacks the type, that
@@ -104,8 +128,8 @@ public interface ExchangeHost {
   @Nullable Failure initObject(String creator, byte[] initRequest);
 
   /**
-   * Returns what {@link #prepareObject} needs to know of the handler of {@code operation}, whose
-   * plan creates an object.
+   * Returns what {@link #prepareObject} and {@link #previewCall} need to know of the handler of
+   * {@code operation}.
    */
   byte[] encodeOrigin(OperationId operation);
 

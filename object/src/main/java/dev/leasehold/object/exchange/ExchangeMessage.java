@@ -45,11 +45,12 @@ sealed interface ExchangeMessage {
    *     subject of an object leg
    * @param pinnedItems receivers and their ancestors that named the participant as their holder;
    *     they must stay there
-   * @param origin from {@link ExchangeHost#encodeOrigin} if {@code legs} create the participant;
-   *     otherwise empty
+   * @param origin from {@link ExchangeHost#encodeOrigin} if {@code legs} create or call the
+   *     participant; otherwise empty
    * @param hasObjectLegs whether the plan has any. If so the plan, and not the item itself, has
    *     named the holder of a destroyed item
    * @param player from {@link ExchangeHost#findPlayer}
+   * @param hasCalls whether the plan has any. See {@link Participant#addWaiter}
    */
   @Tag(0)
   record Reserve(
@@ -59,12 +60,19 @@ sealed interface ExchangeMessage {
       List<String> pinnedItems,
       @Added byte[] origin,
       @Added boolean hasObjectLegs,
-      @Added @Nullable String player)
+      @Added @Nullable String player,
+      @Added boolean hasCalls)
       implements ExchangeMessage {
     static final byte[] NO_ORIGIN = {};
 
     Reserve(ExchangeId id, int attempt, Legs legs, List<String> pinnedItems) {
-      this(id, attempt, legs, pinnedItems, NO_ORIGIN, false, null);
+      this(id, attempt, legs, pinnedItems, NO_ORIGIN, false, null, false);
+    }
+
+    Reserve omitObjectLegs() {
+      Legs assetLegs = new Legs(legs.moves(), legs.transfers(), legs.requirements());
+      return new Reserve(
+          id, attempt, assetLegs, pinnedItems, origin, hasObjectLegs, player, hasCalls);
     }
   }
 
@@ -75,6 +83,7 @@ sealed interface ExchangeMessage {
    *     of the legs
    * @param holder the participant's own holder, if it has one and receives or pins an item
    * @param acceptsAnyItem the participant has no {@code canReceive} hook
+   * @param callResult UTF-8 JSON, if the share has a call
    */
   @Tag(1)
   record Reserved(
@@ -82,7 +91,8 @@ sealed interface ExchangeMessage {
       int attempt,
       List<Long> moveCounts,
       @Nullable String holder,
-      boolean acceptsAnyItem)
+      boolean acceptsAnyItem,
+      @Added byte @Nullable [] callResult)
       implements Vote {}
 
   @Tag(2)
@@ -98,6 +108,13 @@ sealed interface ExchangeMessage {
    */
   @Tag(4)
   record Retry(long sequence, int attempt) implements Vote {}
+
+  /**
+   * An older exchange waits for a reservation of this attempt, which must start over unless it is
+   * decided. See {@link Participant#addWaiter}.
+   */
+  @Tag(286)
+  record Wound(long sequence, int attempt) implements ExchangeMessage {}
 
   /** Ends the exchange's reservations without a change. It has no answer. */
   @Tag(5)

@@ -86,6 +86,9 @@ final class ExchangeState {
   /** Empty unless {@link #lock} creates this object. */
   private List<byte[]> initEffects = List.of();
 
+  /** Null unless {@link #lock} calls this object. */
+  private @Nullable PreparedCall preparedCall;
+
   ExchangeState(String objectId, AssetLedger ledger, long lastSequence) {
     this.objectId = objectId;
     this.ledger = ledger;
@@ -129,12 +132,10 @@ final class ExchangeState {
     return null;
   }
 
-  /**
-   * Returns the {@link ExchangeMessage.Reserve#player} of the reservation of {@code id}, if any.
-   */
-  @Nullable String findPlayer(ExchangeId id) {
+  /** Returns the first reservation of {@code id}, or null. */
+  ExchangeMessage.@Nullable Reserve findReservation(ExchangeId id) {
     List<ExchangeMessage.Reserve> requests = reservations.get(id);
-    return requests == null ? null : requests.getFirst().player();
+    return requests == null ? null : requests.getFirst();
   }
 
   Set<ExchangeId> getReservingExchanges() {
@@ -255,6 +256,10 @@ final class ExchangeState {
     return initEffects;
   }
 
+  @Nullable PreparedCall getPreparedCall() {
+    return preparedCall;
+  }
+
   boolean hasOpenWork() {
     return isImportPending
         || isDestructionPending
@@ -318,6 +323,9 @@ final class ExchangeState {
     changes.addAll(deferredSettlements.values());
     changes.addAll(pendingHooks);
     initEffects.forEach(effect -> changes.add(new ExchangeChange.AddInitEffect(effect)));
+    if (preparedCall != null) {
+      changes.add(new ExchangeChange.SetPreparedCall(preparedCall));
+    }
     if (isDestructionPending) {
       changes.add(new ExchangeChange.SetDestructionPending(true));
     }
@@ -353,7 +361,10 @@ final class ExchangeState {
           getExchange(vote.sequence())
               .votes
               .merge(
-                  participant, vote, (first, next) -> next.moveCounts().isEmpty() ? first : next);
+                  participant,
+                  vote,
+                  (first, next) ->
+                      next.moveCounts().isEmpty() && next.callResult() == null ? first : next);
       case AddPin(long sequence, String item, String holder) ->
           getExchange(sequence).pinnedHolders.put(item, holder);
       case SetPhase(long sequence, Exchange.Phase phase, int pendingReplyCount) -> {
@@ -386,14 +397,13 @@ final class ExchangeState {
       case AddWaiter waiter ->
           (waiter.blocker() == null ? readyWaiters : blockedWaiters).add(waiter);
       case RemoveFirstReadyWaiter _ -> readyWaiters.removeFirst();
-      case ExchangeChange.BlockAbortedAttempts(ExchangeId blocker) -> {
-        for (AddWaiter waiter : readyWaiters) {
-          if (!waiter.isQueued()) {
-            blockedWaiters.add(new AddWaiter(waiter.request(), false, blocker));
-          }
-        }
-        readyWaiters.removeIf(waiter -> !waiter.isQueued());
-      }
+      case ExchangeChange.BlockAbortedAttempts(ExchangeId blocker) ->
+          blockReadyWaiters(blocker, waiter -> !waiter.isQueued());
+      case ExchangeChange.BlockCallWaiters(ExchangeId blocker) ->
+          blockReadyWaiters(
+              blocker,
+              waiter -> waiter.request().hasCalls() && blocker.isOlderThan(waiter.request().id()));
+      case ExchangeChange.SetPreparedCall(PreparedCall call) -> preparedCall = call;
       case SetImportPending(boolean isPending) -> isImportPending = isPending;
       case ExchangeChange.SetDestructionPending(boolean isPending) ->
           isDestructionPending = isPending;
@@ -408,6 +418,15 @@ final class ExchangeState {
       case AddHook hook -> pendingHooks.addLast(hook);
       case RemoveFirstHook _ -> pendingHooks.removeFirst();
     }
+  }
+
+  private void blockReadyWaiters(ExchangeId blocker, Predicate<AddWaiter> mustWait) {
+    for (AddWaiter waiter : readyWaiters) {
+      if (mustWait.test(waiter)) {
+        blockedWaiters.add(new AddWaiter(waiter.request(), waiter.isQueued(), blocker));
+      }
+    }
+    readyWaiters.removeIf(mustWait);
   }
 
   private void putExchange(Exchange exchange) {
@@ -481,6 +500,7 @@ final class ExchangeState {
     if (!request.legs().objectLegs().isEmpty()) {
       lock = sign > 0 ? request : null;
       initEffects = sign > 0 ? initEffects : List.of();
+      preparedCall = null;
     }
     reservedMoveCount += sign * request.legs().moves().size();
     for (Move move : request.legs().moves()) {

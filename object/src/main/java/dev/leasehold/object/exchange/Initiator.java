@@ -1,7 +1,5 @@
 package dev.leasehold.object.exchange;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.leasehold.object.exchange.Exchange.Kind;
 import dev.leasehold.object.exchange.Exchange.Phase;
 import dev.leasehold.object.exchange.ExchangeChange.AddPin;
@@ -9,7 +7,6 @@ import dev.leasehold.object.exchange.ExchangeChange.AddReservation;
 import dev.leasehold.object.exchange.ExchangeChange.AddVote;
 import dev.leasehold.object.exchange.ExchangeChange.BeginAttempt;
 import dev.leasehold.object.exchange.ExchangeChange.EndExchange;
-import dev.leasehold.object.exchange.ExchangeChange.SetDecidedMoves;
 import dev.leasehold.object.exchange.ExchangeChange.SetPhase;
 import dev.leasehold.object.exchange.ReservationChecker.Available;
 import dev.leasehold.object.exchange.ReservationChecker.Blocked;
@@ -20,9 +17,6 @@ import dev.leasehold.protocol.asset.Legs;
 import dev.leasehold.protocol.asset.Move;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.Iterator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An object's role as the coordinator of its own exchanges, for the length of one turn: it requests
- * reservations, retries, decides, and settles or aborts.
+ * reservations, retries and decides. {@link ExchangeCompletion} carries out the decision.
  *
  * <p>The initiator reserves nothing of its own. It checks and applies its share in the deciding
  * turn, so the plan's second run sees the same inventory and balances as its first, and its own
@@ -56,6 +50,7 @@ final class Initiator {
   private final ExchangeState state;
   private final ExchangeHost host;
   private final Participant participant;
+  private final ExchangeCompletion completion;
 
   Initiator(String objectId, AssetLedger ledger, ExchangeState state, ExchangeHost host) {
     this.objectId = objectId;
@@ -63,6 +58,7 @@ final class Initiator {
     this.state = state;
     this.host = host;
     this.participant = new Participant(objectId, ledger, state, host);
+    completion = new ExchangeCompletion(objectId, ledger, state, host, participant);
   }
 
   /** Starts an exchange of any kind but CREATE. */
@@ -82,7 +78,7 @@ final class Initiator {
 
   /** Makes an undecided exchange start again in a later turn, and its earlier votes stale. */
   void restartAfterRecovery(Exchange exchange) {
-    cancelReservations(exchange, Set.of());
+    completion.cancelReservations(exchange, Set.of());
     postponeAttempt(
         new BeginAttempt(
             exchange.request,
@@ -102,7 +98,7 @@ final class Initiator {
       OperationId operation, String item, @Nullable String holder, byte[] initRequest) {
     Failure failure = Plans.validateCreation(item, holder);
     if (failure != null) {
-      rejectOperation(operation, failure);
+      completion.rejectOperation(operation, failure);
       return;
     }
     Legs legs = new Legs(List.of(new Move(item, null, holder, null)), List.of(), List.of());
@@ -112,7 +108,7 @@ final class Initiator {
   /** Resolves at once, because an open handler may be waiting for the one that asks. */
   void scheduleDestruction(OperationId operation) {
     if (!ledger.holdsNothing()) {
-      rejectOperation(operation, Refusals.notEmpty(objectId));
+      completion.rejectOperation(operation, Refusals.notEmpty(objectId));
       return;
     }
     if (host.objectExists()) {
@@ -138,6 +134,14 @@ final class Initiator {
           handleRefused(exchange, refused.failure().toFailure());
       case ExchangeMessage.Conflict _ -> cancelUntilRetry(exchange);
       case ExchangeMessage.Retry _ -> handleOutdatedHolder(exchange, sender);
+    }
+  }
+
+  void handleWound(ExchangeMessage.Wound wound) {
+    Exchange exchange = findAttempt(wound.sequence(), wound.attempt());
+    if (exchange != null
+        && (exchange.phase == Phase.RESERVING || exchange.phase == Phase.BLOCKED)) {
+      retryExchange(exchange);
     }
   }
 
@@ -183,7 +187,7 @@ final class Initiator {
       failure = Plans.validateLegs(objectId, legs);
     }
     if (failure != null) {
-      rejectOperation(request.operation(), failure);
+      completion.rejectOperation(request.operation(), failure);
       return null;
     }
     return legs;
@@ -193,7 +197,7 @@ final class Initiator {
   private @Nullable Legs recomputeLegs(Exchange exchange) {
     Legs legs = computeLegs(exchange.request, exchange.legs);
     if (legs == null) {
-      abortExchange(exchange);
+      completion.abortExchange(exchange);
     }
     return legs;
   }
@@ -229,9 +233,9 @@ final class Initiator {
         // It has no reservation, but later exchanges may await it.
         participant.endReservations(exchange.getId());
       }
-      sendDeferredMessages(exchange);
+      completion.sendDeferredMessages(exchange);
       state.recordChange(new EndExchange(exchange.getSequence()));
-      rejectOperation(exchange.request.operation(), failure);
+      completion.rejectOperation(exchange.request.operation(), failure);
       return;
     }
     shares.forEach(
@@ -289,6 +293,11 @@ final class Initiator {
   }
 
   private void handleReserved(Exchange exchange, String sender, ExchangeMessage.Reserved vote) {
+    Failure sizeFailure = CallResults.checkTotalSize(exchange, sender, vote);
+    if (sizeFailure != null) {
+      handleRefused(exchange, sizeFailure);
+      return;
+    }
     state.recordChange(new AddVote(sender, vote));
     if (requestPin(exchange, sender, vote.holder())) {
       return;
@@ -305,7 +314,7 @@ final class Initiator {
   private void handleRefused(Exchange exchange, Failure failure) {
     Legs legs = recomputeLegs(exchange);
     if (exchange.legs.equals(legs)) {
-      rejectExchange(exchange, failure);
+      completion.rejectExchange(exchange, failure);
     } else if (legs != null) {
       restartExchange(exchange, legs);
     }
@@ -315,7 +324,7 @@ final class Initiator {
     long ageMillis = host.getWallTimeMillis() - exchange.getId().startTimeMillis();
     if ((exchange.attempt & ATTEMPT_COUNT_MASK) > OUTDATED_HOLDER_ATTEMPT_LIMIT
         && ageMillis > OUTDATED_HOLDER_TIMEOUT_MILLIS) {
-      rejectExchange(
+      completion.rejectExchange(
           exchange,
           Refusals.invalidMove(
               holder, holder + " does not list an item that names it as its holder; run audit"));
@@ -338,10 +347,10 @@ final class Initiator {
           "The exchange's plan changed its legs more than "
               + MAX_PLAN_CHANGE_COUNT
               + " times; a plan must not depend on time or random numbers";
-      rejectExchange(exchange, Failure.createScriptError(message));
+      completion.rejectExchange(exchange, Failure.createScriptError(message));
       return;
     }
-    cancelReservations(exchange, Set.of());
+    completion.cancelReservations(exchange, Set.of());
     beginAttempt(new BeginAttempt(exchange.request, exchange.attempt + 1, planChangeCount, legs));
   }
 
@@ -385,7 +394,7 @@ final class Initiator {
     switch (priorityId != null
         ? new Blocked(priorityId)
         : participant.evaluateRequest(ownRequest)) {
-      case Impossible(Failure failure) -> rejectExchange(exchange, failure);
+      case Impossible(Failure failure) -> completion.rejectExchange(exchange, failure);
       case OutdatedHolder _ -> handleOutdatedHolder(exchange, objectId);
       case Blocked(ExchangeId blocker) -> {
         if (participant.addWaiter(ownRequest, blocker)) {
@@ -397,11 +406,11 @@ final class Initiator {
       case Available(boolean isExclusive) -> {
         String cycleItem = Plans.findCycle(legs.moves(), exchange.pinnedHolders);
         if (cycleItem != null) {
-          rejectExchange(exchange, Refusals.containmentCycle(cycleItem));
+          completion.rejectExchange(exchange, Refusals.containmentCycle(cycleItem));
         } else if (exchange.request.kind() == Kind.CREATE) {
           sendCreate(exchange, new AddReservation(ownRequest, isExclusive));
         } else {
-          commitExchange(exchange, legs);
+          completion.commitExchange(exchange, legs);
         }
       }
     }
@@ -416,19 +425,19 @@ final class Initiator {
     participant.sendStep(
         move.item(),
         new ExchangeMessage.Create(exchange.getId(), move.to(), exchange.request.initRequest()));
-    sendDeferredMessages(exchange);
+    completion.sendDeferredMessages(exchange);
     state.recordChange(new SetPhase(exchange.getSequence(), Phase.CREATING, 1));
   }
 
   private void cancelUntilRetry(Exchange exchange) {
-    cancelReservations(exchange, Set.of());
+    completion.cancelReservations(exchange, Set.of());
     state.recordChange(new SetPhase(exchange.getSequence(), Phase.RELEASED, 0));
   }
 
   private ExchangeMessage.Reserve createReserve(
       Exchange exchange, Legs share, List<String> pinnedItems) {
     byte[] origin =
-        Plans.findCreation(share) == null
+        Plans.findCreation(share) == null && Plans.findCall(share) == null
             ? ExchangeMessage.Reserve.NO_ORIGIN
             : host.encodeOrigin(exchange.request.operation());
     return new ExchangeMessage.Reserve(
@@ -438,188 +447,7 @@ final class Initiator {
         pinnedItems,
         origin,
         !exchange.legs.objectLegs().isEmpty(),
-        host.findPlayer(exchange.request.operation()));
-  }
-
-  /**
-   * Applies the initiator's share of {@code legs} and sends the other shares, unless the script's
-   * {@code commit} callback fails.
-   */
-  private void commitExchange(Exchange exchange, Legs legs) {
-    List<DecidedMove> moves = assignMoveCounts(exchange, legs.moves());
-    Map<String, ExchangeMessage.Settle> settlements =
-        Plans.splitSettlement(
-            new ExchangeMessage.Settle(
-                exchange.getId(), host.getWallTimeMillis(), moves, legs.transfers()),
-            legs.objectLegs());
-    ExchangeMessage.Settle ownSettlement = settlements.remove(objectId);
-    int savepoint = ledger.getSavepoint();
-    if (ownSettlement != null) {
-      Participant.applyLegs(objectId, ledger, ownSettlement);
-    }
-    if (exchange.request.kind().hasScript() && !host.runCommit(exchange.request.operation())) {
-      ledger.rollBack(savepoint);
-      abortExchange(exchange);
-      return;
-    }
-    if (ownSettlement != null) {
-      participant.recordSettlement(ownSettlement, host.findPlayer(exchange.request.operation()));
-    }
-    if (exchange.request.kind() == Kind.DESTROY || legs.destroysObject(objectId)) {
-      participant.destroyObject();
-    }
-    if (host.publishesLedger()) {
-      ExchangeJson.formatLedgerEntries(exchange.getId(), moves, legs.transfers())
-          .forEach(host::publishToLedger);
-    }
-    settlements.forEach(participant::sendStep);
-    cancelReservations(exchange, settlements.keySet());
-    state.recordChange(new SetDecidedMoves(exchange.getSequence(), moves));
-    awaitSettlement(exchange, settlements.size());
-  }
-
-  void handleCreateResult(ExchangeMessage.CreateResult result) {
-    Exchange exchange = findInPhase(result.sequence(), Phase.CREATING);
-    if (exchange == null) {
-      return;
-    }
-    if (result.failure() != null) {
-      rejectExchange(exchange, result.failure().toFailure());
-    } else {
-      commitExchange(exchange, exchange.legs);
-    }
-  }
-
-  void handleSettled(String sender, ExchangeMessage.Settled acknowledgement) {
-    Exchange exchange = findInPhase(acknowledgement.sequence(), Phase.SETTLING);
-    if (exchange == null) {
-      return;
-    }
-    if (exchange.checkedParticipants.isEmpty()) {
-      awaitSettlement(exchange, exchange.pendingReplyCount - 1);
-    } else if (exchange.checkedParticipants.contains(sender)) {
-      state.recordChange(
-          new ExchangeChange.RemoveCheckedParticipant(exchange.getSequence(), sender));
-      awaitSettlement(exchange, exchange.checkedParticipants.size());
-    }
-  }
-
-  /** After a recovery, an answer can be repeated, or belong to a decision that is lost. */
-  private @Nullable Exchange findInPhase(long sequence, Phase phase) {
-    Exchange exchange = state.findExchange(sequence);
-    return exchange != null && exchange.phase == phase ? exchange : null;
-  }
-
-  /** Returns whether it has rejected any exchange with {@code failure}. */
-  boolean abortExchanges(long handlerId, Failure failure) {
-    boolean hasRejected = false;
-    for (Exchange exchange : state.listExchanges(handlerId)) {
-      // Like a call, a creation or an atomic block does not depend on its handler's outcome.
-      Kind kind = exchange.request.kind();
-      if (!exchange.isDecided() && kind != Kind.CREATE && kind != Kind.ATOMIC) {
-        rejectExchange(exchange, failure);
-        hasRejected = true;
-      }
-    }
-    return hasRejected;
-  }
-
-  private void rejectExchange(Exchange exchange, Failure failure) {
-    abortExchange(exchange);
-    rejectOperation(exchange.request.operation(), failure);
-  }
-
-  private void rejectOperation(OperationId operation, Failure failure) {
-    if (!operation.equals(PENDING_DESTRUCTION)) {
-      host.rejectOperation(operation, failure);
-    } else if (!state.hasReservationsOrWaiters() && state.peekHook() == null) {
-      // With other work open, the destruction is attempted again after it.
-      state.recordChange(new ExchangeChange.SetDestructionPending(false));
-      host.reportFailedDestruction(failure);
-    }
-  }
-
-  private void abortExchange(Exchange exchange) {
-    cancelReservations(exchange, Set.of());
-    sendDeferredMessages(exchange);
-    state.recordChange(new EndExchange(exchange.getSequence()));
-  }
-
-  /**
-   * A message waits for the latest creation that precedes it. If an earlier one is still unsent,
-   * the message then joins the end of that one's list, which keeps their order.
-   */
-  private void sendDeferredMessages(Exchange exchange) {
-    for (byte[] payload : exchange.deferredMessages) {
-      String target = exchange.getCreatedId();
-      Long earlierSequence = state.findUnsentCreationBefore(target, exchange.getSequence());
-      if (earlierSequence == null) {
-        host.sendDeferredMessage(target, payload);
-      } else {
-        state.recordChange(new ExchangeChange.DeferMessage(earlierSequence, payload));
-      }
-    }
-  }
-
-  /**
-   * Ends the attempt's reservations here, and at every object that it asked except those in {@code
-   * settled}.
-   */
-  private void cancelReservations(Exchange exchange, Set<String> settled) {
-    if (exchange.phase == Phase.RELEASED) {
-      return;
-    }
-    participant.endReservations(exchange.getId());
-    // A settlement follows the last vote, so then the voters are all who were asked.
-    Set<String> targets = exchange.votes.keySet();
-    if (settled.isEmpty()) {
-      targets = new LinkedHashSet<>(Plans.splitByParticipant(exchange.legs).keySet());
-      targets.addAll(exchange.pinnedHolders.values());
-    }
-    for (String target : targets) {
-      if (!target.equals(objectId) && !settled.contains(target)) {
-        participant.sendStep(target, new ExchangeMessage.CancelReservation(exchange.getId()));
-      }
-    }
-  }
-
-  private List<DecidedMove> assignMoveCounts(Exchange exchange, List<Move> moves) {
-    List<DecidedMove> decided = new ArrayList<>(moves.size());
-    Map<String, Iterator<Long>> countsByGiver = new HashMap<>();
-    for (Move move : moves) {
-      long moveCount = 0;
-      if (objectId.equals(move.from())) {
-        moveCount = ledger.getItemMoveCount(move.item()) + 1;
-      } else if (move.from() != null) {
-        moveCount =
-            countsByGiver
-                    .computeIfAbsent(
-                        move.from(),
-                        giver -> requireNonNull(exchange.votes.get(giver)).moveCounts().iterator())
-                    .next()
-                + 1;
-      }
-      decided.add(new DecidedMove(move, moveCount));
-    }
-    return decided;
-  }
-
-  private void awaitSettlement(Exchange exchange, int pendingCount) {
-    if (pendingCount > 0) {
-      state.recordChange(new SetPhase(exchange.getSequence(), Phase.SETTLING, pendingCount));
-      return;
-    }
-    // Only a log of version 0.3.0 or earlier can have deferred messages in this phase.
-    sendDeferredMessages(exchange);
-    state.recordChange(new EndExchange(exchange.getSequence()));
-    String resultJson =
-        switch (exchange.request.kind()) {
-          case PLAN ->
-              ExchangeJson.formatResult(
-                  exchange.getId(), exchange.decidedMoves, exchange.legs.transfers());
-          case CREATE -> ExchangeJson.formatString(exchange.legs.moves().getFirst().item());
-          case DESTROY, ATOMIC -> "null";
-        };
-    host.resolveOperation(exchange.request.operation(), resultJson);
+        host.findPlayer(exchange.request.operation()),
+        Plans.findCall(exchange.legs) != null);
   }
 }

@@ -27,7 +27,7 @@ import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** An object's role as giver, receiver, holder or item, for the length of one turn. */
+/** An object's role as giver, receiver, holder, item or callee, for the length of one turn. */
 final class Participant {
   private final String objectId;
   private final AssetLedger ledger;
@@ -41,15 +41,33 @@ final class Participant {
     this.host = host;
   }
 
-  /** Votes on {@code request}, or queues it behind a younger exchange. */
+  /** Votes on {@code request}, or queues it. */
   void handleReserve(ExchangeMessage.Reserve request) {
     long sequence = request.id().sequence();
-    Status status = evaluateRequest(request);
+    ObjectLeg.Call call = Plans.findCall(request.legs());
+    Status status = call == null ? evaluateRequest(request) : checkRequest(request);
+    ExchangeHost.CallSuccess success = null;
+    if (call != null && status instanceof Available) {
+      switch (host.previewCall(request.id().initiator(), call, request.origin())) {
+        case ExchangeHost.CallFailure(Failure failure) ->
+            status = new Impossible(Refusals.failedCall(call, failure));
+        case ExchangeHost.CallSuccess outcome -> {
+          success = outcome;
+          status = evaluateAfterCall(request, outcome.call());
+        }
+      }
+    }
     Failure initFailure = status instanceof Available ? prepareCreation(request) : null;
     switch (initFailure == null ? status : new Impossible(initFailure)) {
       case Available(boolean isExclusive) -> {
         state.recordChange(new AddReservation(request, isExclusive));
-        sendReply(request.id(), createVote(request));
+        if (success != null) {
+          state.recordChange(new ExchangeChange.SetPreparedCall(success.call()));
+          if (state.peekReadyWaiter() != null) {
+            state.recordChange(new ExchangeChange.BlockCallWaiters(request.id()));
+          }
+        }
+        sendReply(request.id(), createVote(request, success == null ? null : success.result()));
       }
       case Impossible(Failure failure) ->
           sendReply(
@@ -63,6 +81,16 @@ final class Participant {
         }
       }
     }
+  }
+
+  /** Checks the other legs of {@code request} against the previewed call, and then undoes that. */
+  private Status evaluateAfterCall(ExchangeMessage.Reserve request, PreparedCall call) {
+    int savepoint = ledger.getSavepoint();
+    call.applyBalanceChanges(ledger);
+    Status status = evaluateRequest(request.omitObjectLegs());
+    host.undoPreviews();
+    ledger.rollBack(savepoint);
+    return status;
   }
 
   void sendRetry(ExchangeMessage.Reserve request) {
@@ -116,9 +144,14 @@ final class Participant {
   private void applySettlement(ExchangeMessage.Settle settlement) {
     Legs lockedShare = state.getLockedShare(settlement.id());
     List<byte[]> initEffects = state.getInitEffects();
-    String player = state.findPlayer(settlement.id());
-    boolean isReserved = state.getReservingExchanges().contains(settlement.id());
+    ExchangeMessage.Reserve reservation = state.findReservation(settlement.id());
+    ExchangeMessage.Reserve lock = state.getLock();
+    PreparedCall preparedCall = state.getPreparedCall();
     removeReservations(settlement.id());
+    ObjectLeg.Call call = Plans.findCall(lockedShare);
+    if (call != null) {
+      host.applyCall(call, requireNonNull(lock).origin(), requireNonNull(preparedCall));
+    }
     ObjectLeg.Creation creation = Plans.findCreation(lockedShare);
     if (creation != null) {
       host.publishObject(initEffects);
@@ -127,9 +160,10 @@ final class Participant {
     // A holder may learn of an exchange before its item does, and begin the next one. So an item
     // can get a move after its destruction, or before its creation has settled.
     if (host.objectExists() || state.getLock() != null) {
-      ExchangeMessage.Settle covered = isReserved ? settlement : omitUncoveredLegs(settlement);
+      ExchangeMessage.Settle covered =
+          reservation != null ? settlement : omitUncoveredLegs(settlement);
       applyLegs(objectId, ledger, covered);
-      recordSettlement(covered, player);
+      recordSettlement(covered, reservation == null ? null : reservation.player());
     }
     if (lockedShare.destroysObject(objectId)) {
       destroyObject();
@@ -177,18 +211,26 @@ final class Participant {
   }
 
   /**
-   * Applies wait-die: returns true if {@code request} waits, and false if its attempt must release
-   * everything. An exchange that holds reservations waits only for younger ones, so no cycle of
-   * waiting exchanges can form.
+   * Returns true if {@code request} waits, and false if its attempt must release everything.
+   *
+   * <p>An exchange without calls follows wait-die: it waits only for younger ones. One with calls
+   * follows wound-wait, which saves a round trip per contended lock: it waits for any other, and
+   * starts over when an older one waits for it. The youngest exchange in a cycle waits for an older
+   * one, so it has calls, and its predecessor wounds it.
    */
   boolean addWaiter(ExchangeMessage.Reserve request, ExchangeId blocker) {
-    boolean isQueued = request.id().isOlderThan(blocker);
+    boolean isOlder = request.id().isOlderThan(blocker);
+    boolean isQueued = isOlder || request.hasCalls();
     ExchangeMessage.Reserve saved =
         isQueued
             ? request
             : new ExchangeMessage.Reserve(
                 request.id(), request.attempt(), Plans.NO_LEGS, List.of());
     state.recordChange(new AddWaiter(saved, isQueued, blocker));
+    ExchangeMessage.Reserve reservation = isOlder ? state.findReservation(blocker) : null;
+    if (reservation != null && reservation.hasCalls()) {
+      sendReply(blocker, new ExchangeMessage.Wound(blocker.sequence(), reservation.attempt()));
+    }
     return isQueued;
   }
 
@@ -339,7 +381,8 @@ final class Participant {
     }
   }
 
-  private ExchangeMessage.Reserved createVote(ExchangeMessage.Reserve request) {
+  private ExchangeMessage.Reserved createVote(
+      ExchangeMessage.Reserve request, byte @Nullable [] callResult) {
     List<Long> moveCounts = new ArrayList<>();
     for (Move move : request.legs().moves()) {
       if (objectId.equals(move.from())) {
@@ -353,7 +396,8 @@ final class Participant {
         request.attempt(),
         moveCounts,
         reportsHolder ? ledger.getHolder() : null,
-        !host.hasHook(Hook.CAN_RECEIVE));
+        !host.hasHook(Hook.CAN_RECEIVE),
+        callResult);
   }
 
   void sendStep(String target, ExchangeMessage step) {

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Pure functions over the legs of a plan. */
 final class Plans {
   static final int MAX_LEG_COUNT = 10_000;
+  static final int MAX_CALL_COUNT = 100;
   static final int MAX_DATA_LENGTH = 1 << 20;
   static final Legs NO_LEGS = new Legs(List.of(), List.of(), List.of());
 
@@ -33,11 +34,19 @@ final class Plans {
     int legCount = legs.moves().size() + legs.transfers().size() + legs.requirements().size();
     for (ObjectLeg leg : legs.objectLegs()) {
       // Every other object leg is also a move or a requirement.
-      legCount += leg instanceof ObjectLeg.Creation creation && creation.holder() == null ? 1 : 0;
+      legCount +=
+          leg instanceof ObjectLeg.Call
+                  || (leg instanceof ObjectLeg.Creation creation && creation.holder() == null)
+              ? 1
+              : 0;
     }
     if (legCount > MAX_LEG_COUNT) {
       return Refusals.invalidMove(
           initiator, "The plan has " + legCount + " legs; the limit is " + MAX_LEG_COUNT);
+    }
+    Failure callFailure = validateCalls(initiator, legs);
+    if (callFailure != null) {
+      return callFailure;
     }
     long dataLength = 0;
     Set<String> items = new HashSet<>();
@@ -70,6 +79,28 @@ final class Plans {
             initiator,
             "The legs carry " + dataLength + " characters of data; the limit is " + MAX_DATA_LENGTH)
         : validateObjectLegs(legs);
+  }
+
+  private static @Nullable Failure validateCalls(String initiator, Legs legs) {
+    Set<String> callees = new HashSet<>();
+    for (ObjectLeg.Call call : legs.listCalls()) {
+      String problem = null;
+      if (call.item().equals(initiator)) {
+        problem = "names the initiator; change its state in commit";
+      } else if (call.item().startsWith(RuntimeTypes.PREFIX)) {
+        problem = "names an object of the runtime";
+      } else if (!callees.add(call.item())) {
+        problem = "is the second on that object; a plan can call each object once";
+      } else if (callees.size() > MAX_CALL_COUNT) {
+        problem = "exceeds the limit of " + MAX_CALL_COUNT + " calls";
+      } else if (legs.destroysObject(call.item())) {
+        problem = "names an object that the plan destroys";
+      }
+      if (problem != null) {
+        return Refusals.invalidMove(call.item(), call.describe() + " " + problem);
+      }
+    }
+    return null;
   }
 
   private static @Nullable Failure validateObjectLegs(Legs legs) {
@@ -197,7 +228,7 @@ final class Plans {
 
   /**
    * Returns what each giver, receiver and moved item must apply. The share of an object that {@code
-   * objectLegs} create or destroy may be empty, because its reservation has that leg.
+   * objectLegs} call, create or destroy may be empty, because its reservation has that leg.
    */
   static Map<String, ExchangeMessage.Settle> splitSettlement(
       ExchangeMessage.Settle whole, List<ObjectLeg> objectLegs) {
@@ -256,6 +287,16 @@ final class Plans {
             && share.objectLegs().getFirst() instanceof ObjectLeg.Creation creation
         ? creation
         : null;
+  }
+
+  /** Returns the first call in {@code legs}, or null. A participant's share has at most one. */
+  static ObjectLeg.@Nullable Call findCall(Legs legs) {
+    for (ObjectLeg leg : legs.objectLegs()) {
+      if (leg instanceof ObjectLeg.Call call) {
+        return call;
+      }
+    }
+    return null;
   }
 
   static boolean receivesAssets(Legs share, String objectId) {

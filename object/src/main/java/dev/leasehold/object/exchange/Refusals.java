@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.leasehold.object.inventory.AssetLedger;
 import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.asset.ObjectLeg;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 
 /**
@@ -40,6 +41,17 @@ final class Refusals {
         hook.getScriptName() + " of " + objectId + " rejected the exchange: " + cause.message(),
         objectId,
         ",\"hook\":\"" + hook.getScriptName() + "\",\"leg\":" + legJson);
+  }
+
+  /** A call's own {@code refuse(reason)} is passed on. Any other failure names the leg. */
+  static Failure failedCall(ObjectLeg.Call call, Failure cause) {
+    return cause.code() == ErrorCode.REFUSED
+        ? cause
+        : new Failure(
+            cause.code(),
+            call.describe() + " failed: " + cause.message(),
+            cause.reason(),
+            cause.details());
   }
 
   static Failure unreadableLog(String objectId) {

@@ -84,9 +84,7 @@ final class ReservationChecker {
         : Plans.findCreation(legs) == null) {
       return new Impossible(Refusals.noSuchObject(objectId));
     }
-    if (ledger.getHolder() != null) {
-      recordOlderWaiters(other -> !other.legs().objectLegs().isEmpty());
-    }
+    recordOlderWaiters(other -> !other.legs().objectLegs().isEmpty());
     int itemCount = ledger.getItemCount() + state.getReservedMoveCount();
     for (Move move : legs.moves()) {
       if (objectId.equals(move.to())) {
@@ -153,6 +151,7 @@ final class ReservationChecker {
   private @Nullable Failure checkObjectLeg(ObjectLeg leg) {
     boolean isBlocked = recordBlockers(_ -> true);
     return switch (leg) {
+      case ObjectLeg.Call _ -> host.objectExists() ? null : Refusals.noSuchObject(objectId);
       case ObjectLeg.Creation _ ->
           host.objectExists() || host.isDestroyed() ? Refusals.alreadyExists(objectId) : null;
       case ObjectLeg.Destruction destruction when !host.objectExists() ->

@@ -1,7 +1,9 @@
 package dev.leasehold.object.exchange;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.object.audit.AssetAudit;
 import dev.leasehold.object.audit.AuditReport;
 import dev.leasehold.object.exchange.TestWorld.Operation;
 import dev.leasehold.object.exchange.TestWorld.TestObject;
@@ -19,8 +21,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -63,6 +68,22 @@ final class ExchangeInterleavingTest {
     assertThat(outcomeCounts.get("ok")).isGreaterThan(SEED_COUNT * 50);
   }
 
+  @Test
+  void callsAreSerializableWithOtherLegsAndEveryExchangeEnds() {
+    int committedCallCount = 0;
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      Scenario scenario = new Scenario(seed, /* hasObjectLegs= */ seed % 2 == 0);
+      scenario.hasCalls = true;
+      try {
+        scenario.run();
+      } catch (RuntimeException | AssertionError error) {
+        throw new AssertionError("Failed with seed " + seed, error);
+      }
+      committedCallCount += scenario.committedCallCount;
+    }
+    assertThat(committedCallCount).isGreaterThan(SEED_COUNT * 30);
+  }
+
   private static final class Scenario {
     final TestWorld world;
     final SplittableRandom random;
@@ -75,6 +96,9 @@ final class ExchangeInterleavingTest {
 
     int expectedHookCount;
     int hookCount;
+    boolean hasCalls;
+    int committedCallCount;
+    final Map<String, Long> expectedPoints = new HashMap<>();
 
     final boolean hasObjectLegs;
     final Set<String> destroyedByPlans = new HashSet<>();
@@ -153,7 +177,15 @@ final class ExchangeInterleavingTest {
         if (hasObjectLegs && random.nextBoolean()) {
           operation.plan = addObjectLegs(operation.plan, index);
         }
-        operation.commit = () -> random.nextInt(20) > 0 && applyDecision(operation.latestLegs);
+        if (hasCalls && random.nextInt(3) > 0) {
+          operation.plan =
+              addCalls(random.nextBoolean() ? operation.plan : () -> Plans.NO_LEGS, initiator);
+        }
+        operation.commit =
+            () ->
+                random.nextInt(20) > 0
+                    && applyDecision(operation.latestLegs)
+                    && applyCalls(operation, initiator);
         world.startExchange(initiator.id, operation);
       }
     }
@@ -233,12 +265,46 @@ final class ExchangeInterleavingTest {
       };
     }
 
+    Supplier<Legs> addCalls(Supplier<Legs> plan, TestObject initiator) {
+      List<ObjectLeg> calls =
+          Stream.generate(this::chooseObject)
+              .limit(1 + random.nextInt(3))
+              .distinct()
+              .filter(callee -> !callee.equals(initiator.id))
+              .<ObjectLeg>map(
+                  callee ->
+                      new ObjectLeg.Call(callee, "add", Integer.toString(random.nextInt(-2, 5))))
+              .toList();
+      return () -> {
+        Legs legs = plan.get();
+        return new Legs(
+            legs.moves(),
+            legs.transfers(),
+            legs.requirements(),
+            Stream.concat(legs.objectLegs().stream(), calls.stream()).toList());
+      };
+    }
+
+    /** Each call, and the initiator, must have seen exactly the exchanges decided before. */
+    boolean applyCalls(Operation operation, TestObject initiator) {
+      StringJoiner expectedResults = new StringJoiner(",", "[", "]").setEmptyValue("");
+      for (ObjectLeg.Call call : operation.latestLegs.listCalls()) {
+        expectedResults.add(expectedPoints.getOrDefault(call.item(), 0L).toString());
+        expectedPoints.merge(call.item(), Long.parseLong(call.argumentsJson()), Long::sum);
+        committedCallCount++;
+      }
+      assertThat(operation.callResultsJson).isEqualTo(expectedResults.toString());
+      assertThat(++initiator.points).isEqualTo(expectedPoints.merge(initiator.id, 1L, Long::sum));
+      return true;
+    }
+
     boolean applyDecision(Legs legs) {
       for (ObjectLeg leg : legs.objectLegs()) {
         TestObject item = world.getObject(leg.item());
         switch (leg) {
           case ObjectLeg.VersionCheck check ->
               assertThat(item.version).isEqualTo(check.objectVersion());
+          case ObjectLeg.Call _ -> assertThat(item.exists && item.agent.isLocked()).isTrue();
           case ObjectLeg.Creation _ -> assertThat(item.isPrepared).isTrue();
           case ObjectLeg.Destruction _ -> assertThat(destroyedByPlans.add(item.id)).isTrue();
         }
@@ -303,7 +369,13 @@ final class ExchangeInterleavingTest {
     void checkCut() {
       assertThat(world.objects.keySet().stream().flatMap(id -> world.listItems(id).stream()))
           .doesNotHaveDuplicates();
-      AuditReport report = world.runAudit();
+      AssetAudit audit = new AssetAudit();
+      AuditReport report = world.runAudit(audit);
+      for (TestObject object : world.objects.values()) {
+        PreparedCall call = audit.findDecidedCall(object.id);
+        assertThat(call == null ? object.points : Long.parseLong(new String(call.changes(), UTF_8)))
+            .isEqualTo(expectedPoints.getOrDefault(object.id, 0L));
+      }
       assertThat(report.violations()).isEmpty();
       assertThat(report.balances().get("gold")).isEqualTo(ROOT_COUNT * INITIAL_GOLD);
     }

@@ -1,12 +1,15 @@
 package dev.leasehold.object.exchange;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.object.FieldValues;
 import dev.leasehold.object.audit.AssetAudit;
 import dev.leasehold.object.audit.AuditReport;
 import dev.leasehold.object.inventory.AssetLedger;
+import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.asset.Legs;
+import dev.leasehold.protocol.asset.ObjectLeg;
 import dev.leasehold.protocol.codec.ByteReader;
 import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
@@ -41,6 +44,7 @@ final class TestWorld {
     Legs latestLegs;
     Legs committedLegs;
     String resultJson;
+    String callResultsJson;
 
     /** "ok", a refusal's reason, or "error"; null while pending. */
     String outcome;
@@ -62,6 +66,10 @@ final class TestWorld {
     boolean isQuarantined;
     boolean isPrepared;
     long version;
+
+    /** The script state. A call adds its argument, and returns the earlier value. */
+    long points;
+
     private Integer snapshotStartIndex;
 
     TestObject(String id) {
@@ -179,8 +187,9 @@ final class TestWorld {
     }
 
     @Override
-    public boolean runCommit(OperationId operationId) {
+    public boolean runCommit(OperationId operationId, byte[] callResults) {
       Operation operation = getOperation(operationId);
+      operation.callResultsJson = new String(callResults, UTF_8);
       assertThat(operation.committedLegs).isNull();
       if (!operation.commit.getAsBoolean()) {
         settlePromise(operationId, "error");
@@ -188,6 +197,21 @@ final class TestWorld {
       }
       operation.committedLegs = operation.latestLegs;
       return true;
+    }
+
+    @Override
+    public CallOutcome previewCall(String caller, ObjectLeg.Call call, byte[] origin) {
+      long newPoints = points + Long.parseLong(call.argumentsJson());
+      return newPoints < 0
+          ? new CallFailure(new Failure(ErrorCode.REFUSED, "overdrawn", "overdrawn", null))
+          : new CallSuccess(
+              Long.toString(points).getBytes(UTF_8),
+              new PreparedCall(Long.toString(newPoints).getBytes(UTF_8), List.of()));
+    }
+
+    @Override
+    public void applyCall(ObjectLeg.Call call, byte[] origin, PreparedCall prepared) {
+      points = Long.parseLong(new String(prepared.changes(), UTF_8));
     }
 
     @Override
@@ -416,7 +440,10 @@ final class TestWorld {
 
   /** Audits the stored logs. Between two steps they are a consistent cut. */
   AuditReport runAudit() {
-    AssetAudit audit = new AssetAudit();
+    return runAudit(new AssetAudit());
+  }
+
+  AuditReport runAudit(AssetAudit audit) {
     objects
         .values()
         .forEach(object -> audit.addObject(object.id, object.exists, object.loadAgent()));

@@ -1,6 +1,7 @@
 package dev.leasehold.protocol.asset;
 
 import dev.leasehold.protocol.codec.Added;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -15,6 +16,20 @@ public record Legs(
     @Added List<ObjectLeg> objectLegs) {
   public Legs(List<Move> moves, List<Transfer> transfers, List<Requirement> requirements) {
     this(moves, transfers, requirements, List.of());
+  }
+
+  /** Lists the calls in the plan's order. */
+  public List<ObjectLeg.Call> listCalls() {
+    if (objectLegs.isEmpty()) {
+      return List.of();
+    }
+    List<ObjectLeg.Call> calls = new ArrayList<>(objectLegs.size());
+    for (ObjectLeg leg : objectLegs) {
+      if (leg instanceof ObjectLeg.Call call) {
+        calls.add(call);
+      }
+    }
+    return calls;
   }
 
   public boolean destroysObject(String objectId) {

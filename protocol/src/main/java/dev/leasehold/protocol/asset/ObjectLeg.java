@@ -22,4 +22,13 @@ public sealed interface ObjectLeg {
    */
   @Tag(2)
   record VersionCheck(String item, String holder, long objectVersion) implements ObjectLeg {}
+
+  /** Runs a synchronous method or query of {@code item}, whose result reaches {@code commit}. */
+  @Tag(285)
+  record Call(String item, String method, String argumentsJson) implements ObjectLeg {
+    /** Names the leg in an error message. */
+    public String describe() {
+      return "The plan's call of " + method + " on " + item;
+    }
+  }
 }

@@ -26,7 +26,7 @@ import java.util.function.ToLongFunction;
 @SuppressWarnings("ReferenceEquality") // Nodes and script values have identity.
 final class ContextObject {
   private static final int MAX_ARGUMENT_BYTES = 4 << 20;
-  private static final int MAX_NAME_LENGTH = 256;
+  static final int MAX_NAME_LENGTH = 256;
   private static final long MAX_TIMER_MILLIS = 10_000_000_000_000L;
   private static final long MAX_SLEEP_MILLIS = 3_600_000;
   private static final byte[] EMPTY_OBJECT = "{}".getBytes(UTF_8);

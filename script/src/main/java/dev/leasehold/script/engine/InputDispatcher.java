@@ -21,6 +21,7 @@ import java.util.ArrayList;
 final class InputDispatcher {
   private static final PropertyKey RESULT = new PropertyKey("result");
   private static final PropertyKey COMMIT = new PropertyKey("commit");
+  private static final PropertyKey CALLS = new PropertyKey("calls");
 
   private InputDispatcher() {}
 
@@ -48,7 +49,7 @@ final class InputDispatcher {
         release.promises.reject(operation.promise, step.rejection);
       }
       case StepInput.Plan _ -> runPlan(step, step.getExchange());
-      case StepInput.Commit _ -> runCommit(step, step.getExchange());
+      case StepInput.Commit commit -> runCommit(step, step.getExchange(), commit.callResults());
       case StepInput.Rerun _, StepInput.Terminate _ ->
           throw new IllegalArgumentException("No script can receive " + step.input);
     }
@@ -64,17 +65,24 @@ final class InputDispatcher {
     exchange.destroysInitiator = step.legs.destroysObject(step.instance.objectId);
   }
 
-  private static void runCommit(Step step, Continuation.Operation exchange) {
+  private static void runCommit(Step step, Continuation.Operation exchange, byte[] callResults) {
     boolean isAtomicBlock = exchange.kind == Continuation.Operation.Kind.ATOMIC;
     Object callback =
         isAtomicBlock
             ? requireNonNull(exchange.function)
             : Values.getProperty(exchange.latestTerms, COMMIT);
     if (!Values.isAbsent(callback)) {
+      Object results = null;
+      if (callResults.length > 0) {
+        results = step.release.json.parse(callResults);
+      } else if (!isAtomicBlock
+          && !Values.isAbsent(Values.getProperty(exchange.latestTerms, CALLS))) {
+        results = step.release.realm.createArray(new Object[0]);
+      }
       exchange.commitResult =
           requireSynchronous(
               isAtomicBlock ? "The function of ctx.atomic" : "commit",
-              step.release.realm.callFunction(callback, exchange.latestTerms));
+              step.release.realm.callFunction(callback, exchange.latestTerms, results));
     }
   }
 

@@ -24,6 +24,8 @@ final class LegsReader {
   private static final int MAX_LEG_COUNT = 10_000;
   private static final int MAX_DATA_BYTES = 1 << 20;
   private static final PropertyKey ITEM = new PropertyKey("item");
+  private static final PropertyKey OBJECT = new PropertyKey("object");
+  private static final PropertyKey METHOD = new PropertyKey("method");
   private static final PropertyKey FROM = new PropertyKey("from");
   private static final PropertyKey TO = new PropertyKey("to");
   private static final PropertyKey HOLDER = new PropertyKey("holder");
@@ -47,13 +49,14 @@ final class LegsReader {
   Legs readLegs(Object terms) {
     if (!Values.isPlainObject(terms)) {
       throw Values.createTypeError(
-          "plan must return {moves, transfers, creates, destroys, requires, commit}, but returned "
+          "plan must return {calls, moves, transfers, creates, destroys, requires, commit}, but returned "
               + Values.describe(terms));
     }
     Values.getProperties(terms)
         .forEach(
             (key, value) -> {
               switch (key) {
+                case "calls" -> forEachLeg(key, value, this::addCall);
                 case "moves" -> forEachLeg(key, value, this::addMove);
                 case "transfers" -> forEachLeg(key, value, leg -> transfers.add(readTransfer(leg)));
                 case "creates" -> forEachLeg(key, value, this::addCreation);
@@ -69,7 +72,7 @@ final class LegsReader {
                     throw Values.createTypeError(
                         "plan returned the unknown key \""
                             + key
-                            + "\"; expected moves, transfers, creates, destroys, requires or commit");
+                            + "\"; expected calls, moves, transfers, creates, destroys, requires or commit");
               }
             });
     return new Legs(moves, transfers, requirements, objectLegs);
@@ -81,6 +84,19 @@ final class LegsReader {
         action.accept(leg);
       }
     }
+  }
+
+  private void addCall(Object leg) {
+    String objectId = readId(leg, OBJECT);
+    String method =
+        Values.requireName(
+            "The method of the plan's call on " + objectId,
+            Values.getProperty(leg, METHOD),
+            ContextObject.MAX_NAME_LENGTH);
+    String argumentsJson =
+        readJson(leg, ARGS, "args of the plan's call of " + method + " on " + objectId);
+    objectLegs.add(
+        new ObjectLeg.Call(objectId, method, argumentsJson == null ? "{}" : argumentsJson));
   }
 
   private void addMove(Object leg) {
@@ -144,11 +160,15 @@ final class LegsReader {
   }
 
   private @Nullable String readJson(Object leg, PropertyKey key) {
+    return readJson(leg, key, key.toString());
+  }
+
+  private @Nullable String readJson(Object leg, PropertyKey key, String name) {
     Object data = Values.getProperty(leg, key);
     if (data == Values.UNDEFINED) {
       return null;
     }
-    byte[] json = step.stringify(key.toString(), data, remainingDataBytes);
+    byte[] json = step.stringify(name, data, remainingDataBytes);
     remainingDataBytes -= json.length;
     return new String(json, UTF_8);
   }

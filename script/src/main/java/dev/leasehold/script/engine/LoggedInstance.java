@@ -8,6 +8,7 @@ import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.asset.Legs;
 import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
+import dev.leasehold.script.CallPreview;
 import dev.leasehold.script.HandlerKind;
 import dev.leasehold.script.HeapGuard;
 import dev.leasehold.script.Invocation;
@@ -363,20 +364,52 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
 
   @Override
   public StepResult previewHook(LoadedRelease release, Invocation invocation, ScriptHost host) {
+    Step step = createPreview(release, invocation, host);
+    step.hostAccess.suppressOutput();
+    if (runPreview(step)) {
+      step.hostAccess.applyBalanceChanges();
+    }
+    return createResult(step);
+  }
+
+  @Override
+  public CallPreview previewCall(LoadedRelease release, Invocation invocation, ScriptHost host) {
+    Step step = createPreview(release, invocation, host);
+    step.markExchangeCall();
+    if (runPreview(step)) {
+      step.hostAccess.applyEffects();
+    }
+    return new CallPreview(createResult(step), step.changes);
+  }
+
+  private Step createPreview(LoadedRelease release, Invocation invocation, ScriptHost host) {
     restoreHandlers(host);
     Handler handler = new Handler(release.getRelease().number(), invocation);
     handler.continuation = new Continuation((GraalRelease) release);
-    Step step = new Step(this, getTree(), handler, StepInput.START, new HostAccess(host));
-    step.hostAccess.suppressOutput();
+    return new Step(this, getTree(), handler, StepInput.START, new HostAccess(host));
+  }
+
+  /** Returns whether {@code step} has succeeded, so that its changes last until they are undone. */
+  private boolean runPreview(Step step) {
     step.run();
     if (!step.undone) {
       if (previews == null) {
         previews = new ArrayList<>();
       }
       previews.add(step);
-      step.hostAccess.applyBalanceChanges();
     }
-    return createResult(step);
+    return !step.undone;
+  }
+
+  @Override
+  public void applyCallChanges(byte[] changes) {
+    if (changes.length > 0) {
+      // A replay that a quarantine has interrupted may have released the nodes of this entry.
+      replay = null;
+      getTree().applyPostponedDelta(changes);
+      appendEntry(new LogEntry.Change(changes));
+      hasStateDelta = true;
+    }
   }
 
   @Override
@@ -518,9 +551,10 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
   }
 
   @Override
-  public PlanResult runCommit(long handlerId, int operationIndex, ScriptHost host) {
+  public PlanResult runCommit(
+      long handlerId, int operationIndex, byte[] callResults, ScriptHost host) {
     return runExchangeCallback(
-        handlerId, operationIndex, new StepInput.Commit(operationIndex), host);
+        handlerId, operationIndex, new StepInput.Commit(operationIndex, callResults), host);
   }
 
   private PlanResult runExchangeCallback(

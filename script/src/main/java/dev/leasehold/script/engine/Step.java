@@ -42,6 +42,7 @@ sealed class Step permits RerunStep {
   private static final Logger LOGGER = LoggerFactory.getLogger(Step.class);
   private static final Pattern ENGINE_ERROR = Pattern.compile("(Type|Range|Reference|Syntax)Error");
   private static final int MAX_RESULT_BYTES = 16 << 20;
+  private static final int MAX_CALL_RESULT_BYTES = 1 << 20;
 
   /** The bit of {@link #getFingerprint} that says whether the step was undone. */
   static final int UNDONE_BIT = 2;
@@ -97,6 +98,7 @@ sealed class Step permits RerunStep {
   private @Nullable Boolean hadChangeAtRefusal;
 
   private @Nullable Long timeMillis;
+  private boolean isExchangeCall;
 
   Step(
       LoggedInstance instance,
@@ -185,6 +187,12 @@ sealed class Step permits RerunStep {
       continuation.views.endStep();
       release.leave();
     }
+  }
+
+  /** Makes this first step the whole handler, whose changes wait for an exchange's decision. */
+  void markExchangeCall() {
+    isExchangeCall = true;
+    transaction.markPostponed();
   }
 
   private boolean isFirstStep() {
@@ -335,7 +343,7 @@ sealed class Step permits RerunStep {
               : stringify(
                   "result",
                   handler.invocation.kind() == HandlerKind.TICK ? Values.UNDEFINED : outcome,
-                  MAX_RESULT_BYTES);
+                  isExchangeCall ? MAX_CALL_RESULT_BYTES : MAX_RESULT_BYTES);
     } catch (AbstractTruffleException error) {
       failWithError(error);
     }
@@ -552,6 +560,10 @@ sealed class Step permits RerunStep {
 
   /** Throws unless the running code may begin an operation. A query may only call other queries. */
   void requireSuspendable(String action, boolean isCall) {
+    if (isExchangeCall) {
+      throw Values.createTypeError(
+          action + " is not allowed in an exchange's call, which is synchronous");
+    }
     HandlerKind kind = handler.invocation.kind();
     if (!isCall || kind != HandlerKind.QUERY) {
       requireWritable(action);

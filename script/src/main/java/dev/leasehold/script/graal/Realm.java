@@ -341,7 +341,12 @@ public final class Realm implements AutoCloseable {
 
   /** Passes no arguments. */
   public Object callFunction(Object function, Object thisValue) {
-    return getCode(function).call(function, thisValue, null, null, null, null);
+    return callFunction(function, thisValue, null);
+  }
+
+  /** Passes no argument if {@code argument} is null. */
+  public Object callFunction(Object function, Object thisValue, @Nullable Object argument) {
+    return getCode(function).call(function, thisValue, argument, null, null, null);
   }
 
   /** Defines a read-only property whose value is a frozen function. */

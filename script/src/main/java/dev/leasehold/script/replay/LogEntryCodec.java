@@ -43,6 +43,8 @@ public final class LogEntryCodec {
   /** The types in between are those of {@link LegacyInputCodec}. */
   private static final int TERMINATE = 11;
 
+  private static final int COMMIT_WITH_RESULTS = 12;
+
   private static final int NUMERIC = 0;
   private static final int IDS = 1;
   private static final int INVALID_ARGUMENT = 2;
@@ -185,6 +187,9 @@ public final class LogEntryCodec {
       }
     } else if (input instanceof StepInput.Plan plan) {
       writeHeader(output, PLAN, plan.operationIndex());
+    } else if (input instanceof StepInput.Commit commit && commit.callResults().length > 0) {
+      writeHeader(output, COMMIT_WITH_RESULTS, commit.operationIndex());
+      output.writeBytes(commit.callResults());
     } else {
       writeHeader(output, COMMIT, ((StepInput.Commit) input).operationIndex());
     }
@@ -200,7 +205,8 @@ public final class LogEntryCodec {
       case TERMINATE ->
           new StepInput.Terminate(
               FAILURE_CODEC.read(input), input.readBoolean() ? readInput(input) : null);
-      case COMMIT -> new StepInput.Commit(input.readInt());
+      case COMMIT -> new StepInput.Commit(input.readInt(), new byte[0]);
+      case COMMIT_WITH_RESULTS -> new StepInput.Commit(input.readInt(), input.readBytes());
       default -> LegacyInputCodec.readInput(input, type);
     };
   }

@@ -16,7 +16,8 @@ public sealed interface StepInput {
 
   record Plan(int operationIndex) implements StepInput {}
 
-  record Commit(int operationIndex) implements StepInput {}
+  /** {@code callResults} is a JSON array, or empty if the plan has no call. */
+  record Commit(int operationIndex, byte[] callResults) implements StepInput {}
 
   /** Only stored data has this input. */
   record Rerun(StoredRerun stored) implements StepInput {}

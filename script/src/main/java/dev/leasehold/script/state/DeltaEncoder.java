@@ -36,6 +36,9 @@ final class DeltaEncoder extends ValueEncoder {
   private int depth;
   int maxBytes = StateTree.MAX_BYTES;
 
+  /** If not null, receives the earlier nodes that the delta names. */
+  @Nullable Long2ObjectMap<Node> namedNodes;
+
   DeltaEncoder(StateTree tree, Linker linker, UnaryOperator<Object> importer) {
     super(INITIAL_CAPACITY);
     this.tree = tree;
@@ -71,6 +74,7 @@ final class DeltaEncoder extends ValueEncoder {
   void writeChange(Change change) {
     Node node = change.getNode();
     int start = output.size();
+    addNamedNode(node);
     try {
       if (isRewritten(node) || needsContents(node, /* isChange= */ true)) {
         change.isWrittenInFull = true;
@@ -141,6 +145,7 @@ final class DeltaEncoder extends ValueEncoder {
     } else if (node.id >= firstNewId
         || isRewritten(node)
         || !needsContents(node, /* isChange= */ false)) {
+      addNamedNode(node);
       output.writeByte(REFERENCE);
       output.writeLong(node.id);
       return;
@@ -162,6 +167,12 @@ final class DeltaEncoder extends ValueEncoder {
           return value;
         });
     depth--;
+  }
+
+  private void addNamedNode(Node node) {
+    if (namedNodes != null && node.id < firstNewId) {
+      namedNodes.put(node.id, node);
+    }
   }
 
   private void assignId(Node node) {

@@ -40,6 +40,9 @@ public final class StateTree {
    */
   @Nullable Long2ObjectMap<Node> nodesById;
 
+  /** The nodes that the delta of the latest {@link Transaction#markPostponed} names, or null. */
+  @Nullable Long2ObjectMap<Node> postponedNodes;
+
   private @Nullable AllocationCounter allocationCounter;
 
   /** The logged delta of the step that is being replayed, or null. */
@@ -99,7 +102,29 @@ public final class StateTree {
    * Applies a result of {@link Transaction#prepare}. Replayed transactions may run between deltas.
    */
   public void applyDelta(byte[] delta) {
-    ValueDecoder decoder = createDecoder(delta);
+    applyDelta(createDecoder(delta));
+  }
+
+  /**
+   * Applies, to a loaded tree, the delta of a transaction that was rolled back. That transaction
+   * must have reached only attached nodes, and the state must not have changed since.
+   */
+  public void applyPostponedDelta(byte[] delta) {
+    Long2ObjectMap<Node> nodes = postponedNodes;
+    postponedNodes = null;
+    if (nodes == null) {
+      nodes = new Long2ObjectOpenHashMap<>();
+      indexSubtree(root, nodes);
+    }
+    applyDelta(new ValueDecoder(delta, nodes));
+  }
+
+  private static void indexSubtree(Node node, Long2ObjectMap<Node> nodes) {
+    nodes.put(node.id, node);
+    node.forEachChild(child -> indexSubtree(child, nodes));
+  }
+
+  private void applyDelta(ValueDecoder decoder) {
     loadChanges(
         transaction -> {
           while (decoder.hasRemaining()) {

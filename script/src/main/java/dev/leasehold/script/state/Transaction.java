@@ -2,6 +2,8 @@ package dev.leasehold.script.state;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -31,6 +33,8 @@ public final class Transaction {
   private int insertedCount;
   private Collection<Node> rewrittenNodes = List.of();
 
+  private @Nullable Long2ObjectMap<Node> namedNodes;
+
   public Transaction(StateTree tree) {
     this.tree = tree;
     this.originalNextNodeId = tree.nextNodeId;
@@ -47,6 +51,15 @@ public final class Transaction {
 
   private static int descendStack(int frameCount) {
     return frameCount == 0 ? 0 : descendStack(frameCount - 1) + 1;
+  }
+
+  /**
+   * Declares that this transaction will be rolled back, and its delta may then be passed to {@link
+   * StateTree#applyPostponedDelta}, which would otherwise have to search the whole state.
+   */
+  public void markPostponed() {
+    namedNodes = new Long2ObjectOpenHashMap<>(2);
+    tree.postponedNodes = namedNodes;
   }
 
   /** Returns whether a saved node was written, though possibly with the value that it had. */
@@ -114,6 +127,7 @@ public final class Transaction {
     }
     DeltaEncoder encoder = new DeltaEncoder(tree, linker, importer);
     encoder.maxBytes = maxDeltaBytes;
+    encoder.namedNodes = namedNodes;
     boolean needsLinking = false;
     for (int index = 0; index < changes.size(); index++) {
       Change change = changes.get(index);

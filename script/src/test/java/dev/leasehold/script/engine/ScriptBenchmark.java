@@ -402,7 +402,7 @@ public final class ScriptBenchmark {
           () -> {
             saveStep(instance.runPlan(handlerId, operationIndex, this).failure());
             saveStep(instance.runPlan(handlerId, operationIndex, this).failure());
-            saveStep(instance.runCommit(handlerId, operationIndex, this).failure());
+            saveStep(instance.runCommit(handlerId, operationIndex, new byte[0], this).failure());
             finishStep(
                 instance.resolve(
                     handlerId,

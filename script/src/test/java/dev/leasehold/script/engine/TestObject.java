@@ -129,7 +129,9 @@ final class TestObject {
           plan.failure() != null
               ? plan.failure()
               : saveStep(
-                  instance.runCommit(operation.handlerId(), operation.index(), host).failure());
+                  instance
+                      .runCommit(operation.handlerId(), operation.index(), new byte[0], host)
+                      .failure());
       if (failure != null) {
         return finishStep(instance.reject(operation.handlerId(), operation.index(), failure, host));
       }

@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The checks that a history must pass: one per promise, one each for hot swap, events and views,
- * and one of the run itself.
+ * The checks that a history must pass: one per promise, one each for hot swap, events, views and
+ * transactions, and one of the run itself.
  */
 public enum Check {
   P1("no outdated write is visible"),
@@ -17,6 +17,7 @@ public enum Check {
   HOT_SWAP("releases and migrations apply in order"),
   EVENTS("subscribers get every event or a gap, in order"),
   VIEWS("watchers get committed values, in order, up to the last"),
+  TRANSACTIONS("readers of plain state always see the same sum"),
   COVERAGE("the run had enough successes and faults");
 
   private final String description;
@@ -41,6 +42,7 @@ public enum Check {
       case HOT_SWAP -> ReleaseChecker.check(history, violations::add);
       case EVENTS -> EventChecker.check(history, violations::add);
       case VIEWS -> ViewChecker.check(history, violations::add);
+      case TRANSACTIONS -> TransactionChecker.check(history, violations::add);
       case COVERAGE -> CoverageChecker.check(history, violations::add);
     }
     return violations;

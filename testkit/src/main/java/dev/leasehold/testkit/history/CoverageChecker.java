@@ -66,7 +66,7 @@ final class CoverageChecker {
       case "appendThenRefuse" ->
           call.listCompletions().stream()
               .anyMatch(completion -> completion.code().equals("refused"));
-      case "provision", "consume", "move", "purchase", "use", "craft" ->
+      case "provision", "consume", "move", "purchase", "use", "craft", "payPoints", "sumPoints" ->
           history.hasEndedUnrefused(call.operation());
       default -> !call.listSuccesses().isEmpty();
     };

@@ -57,13 +57,14 @@ final class ExpectedEffects {
         targets.forEach(target -> addEffect(target, token + "/call"));
         addEffect(object, token + "/end");
       }
-      case "provision", "consume" -> addEffect(object, token + "/end");
+      case "provision", "consume", "sumPoints" -> addEffect(object, token + "/end");
       case "use" -> {
         addEffect(object, token + "/end");
         if (history.hasEndedUnrefused(operation)) {
           addEffect(object, token + "/used");
         }
       }
+      case "payPoints" -> addPayment(operation);
       case "craft" -> addCraft(operation);
       case "move" -> addTrade(operation);
       case "purchase" -> {
@@ -106,6 +107,18 @@ final class ExpectedEffects {
       addEffect(trade.to(), token + "/item-received");
       addEffect(trade.payer(), token + "/gold-given");
       addEffect(trade.payee(), token + "/gold-received");
+    }
+  }
+
+  private void addPayment(Operation operation) {
+    String token = operation.token();
+    addEffect(operation.object(), token + "/end");
+    if (history.hasEndedUnrefused(operation)) {
+      addEffect(operation.object(), token + "/paid");
+      for (String suffix : List.of("", TransactionChecker.NOTICE_SUFFIX)) {
+        addEffect(operation.getText("from"), token + "/debit" + suffix);
+        addEffect(operation.getText("to"), token + "/credit" + suffix);
+      }
     }
   }
 

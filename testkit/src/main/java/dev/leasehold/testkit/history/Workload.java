@@ -33,11 +33,17 @@ public final class Workload {
   private static final int INITIAL_GOLD = 200;
   private static final int MAX_PRICE = 40;
   private static final int MAX_CRAFT_DELAY_MILLIS = 300;
+  private static final int MAX_POINT_TRADER_COUNT = 6;
+  private static final int TRANSACTION_PERCENTAGE = 8;
   private static final int RECENT_OPERATION_COUNT = 64;
   private static final int RECENT_CONSUMABLE_COUNT = 6;
 
   private final WorkloadOptions options;
   private final SplittableRandom random;
+
+  /** Transactions are added between the other operations, which depend only on {@link #random}. */
+  private final SplittableRandom transactionRandom;
+
   private final List<Operation> recentOperations = new ArrayList<>();
   private int operationCount;
   private int consumableCount;
@@ -48,6 +54,7 @@ public final class Workload {
   public Workload(long seed, WorkloadOptions options) {
     this.options = options;
     this.random = new SplittableRandom(seed);
+    transactionRandom = new SplittableRandom(seed).split();
     lastIngredientId = getObjectId("consumable", 0);
   }
 
@@ -79,6 +86,10 @@ public final class Workload {
    * @param wallClockMillis Unix time for UUIDv7 call IDs
    */
   public Operation nextOperation(long wallClockMillis) {
+    if (options.mix() == WorkloadOptions.Mix.ALL
+        && transactionRandom.nextInt(100) < TRANSACTION_PERCENTAGE) {
+      return createTransaction();
+    }
     if (!recentOperations.isEmpty() && random.nextInt(100) < 8) {
       return recentOperations.get(random.nextInt(recentOperations.size()));
     }
@@ -232,6 +243,26 @@ public final class Workload {
             .put("to", random.nextBoolean() ? pickContainerId() : trader)
             .put("payee", getTraderId(pickOtherTraderIndex(traderIndex)))
             .put("price", 1 + random.nextInt(MAX_PRICE)));
+  }
+
+  /** Returns a payment of points among the first traders, or a read of all their points. */
+  private Operation createTransaction() {
+    int count = Math.min(options.traderCount(), MAX_POINT_TRADER_COUNT);
+    int initiatorIndex = transactionRandom.nextInt(count);
+    ObjectNode arguments = createArguments();
+    if (transactionRandom.nextInt(3) == 0) {
+      ArrayNode targets = arguments.putArray("targets");
+      IntStream.range(1, count)
+          .forEach(offset -> targets.add(getTraderId((initiatorIndex + offset) % count)));
+      return createOperation(getTraderId(initiatorIndex), "sumPoints", arguments);
+    }
+    int fromIndex = transactionRandom.nextInt(count);
+    arguments
+        .put("from", getTraderId(fromIndex))
+        .put("to", getTraderId((fromIndex + 1 + transactionRandom.nextInt(count - 1)) % count))
+        .put("amount", 1 + transactionRandom.nextInt(2 * MAX_PRICE))
+        .put("isRefused", transactionRandom.nextInt(8) == 0);
+    return createOperation(getTraderId(initiatorIndex), "payPoints", arguments);
   }
 
   private Operation createPurchase(int buyerIndex, int sellerIndex) {

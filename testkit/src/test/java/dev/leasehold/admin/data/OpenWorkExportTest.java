@@ -52,6 +52,11 @@ class OpenWorkExportTest {
         methods: {
           createItem: (ctx, item) => ctx.create(item, {}, { holder: ctx.id }),
           destroyItem: (ctx, item) => ctx.exchange(() => ({ destroys: [{ item, holder: ctx.id }] })),
+          setCount(ctx, count) { ctx.state.count = count; ctx.balances.mint("gold", 1); ctx.setTimer("t" + count, 1e6, "setCount"); },
+          shareCount: (ctx, count) => ctx.exchange(() => ({
+            calls: [{ object: "box/callee", method: "setCount", args: count }],
+            commit() { ctx.state.count = count; },
+          })),
           fillSegment(ctx) { ctx.publish("news", "x".repeat(1 << 18)); },
         },
         onDisconnect(ctx) {},
@@ -90,6 +95,27 @@ class OpenWorkExportTest {
           .as(item)
           .isEqualTo(!hasLine);
       outcomes.add(hasLine);
+      cluster.waitFor(reply);
+    }
+    assertThat(outcomes).containsExactlyInAnyOrder(false, true);
+  }
+
+  @Test
+  void transactionIsInEveryLineOrInNone() throws Exception {
+    callMethod("box/callee", "setCount", "0");
+    Set<Boolean> outcomes = new HashSet<>();
+    for (int count = 1; count < 24; count++) {
+      var reply = cluster.submitCall("box/holder", "shareCount", Integer.toString(count));
+      cluster.runFor(Duration.ofMillis(count - 1));
+
+      Map<String, JsonNode> lines = exportWorld();
+      int decidedCount =
+          lines.containsKey("box/holder") ? lines.get("box/holder").at("/state/count").asInt() : 0;
+      JsonNode callee = lines.get("box/callee");
+      assertThat(callee.at("/state/count").asInt()).isEqualTo(decidedCount);
+      assertThat(callee.at("/balances/gold").asInt()).isEqualTo(decidedCount + 1);
+      assertThat(callee.path("timers")).hasSize(decidedCount + 1);
+      outcomes.add(decidedCount == count);
       cluster.waitFor(reply);
     }
     assertThat(outcomes).containsExactlyInAnyOrder(false, true);

@@ -162,6 +162,16 @@ class MutationTest {
   }
 
   @Test
+  void detectsTransactionThatIgnoresTheInitiatorsLock() throws Exception {
+    assertDetected(
+        Check.TRANSACTIONS,
+        OBJECT + "exchange/ReservationChecker.java",
+        Map.of(
+            "if (lock != null && !lock.id().equals(request.id())) {",
+            "if (lock != null && !request.id().initiator().equals(objectId) && !lock.id().equals(request.id())) {"));
+  }
+
+  @Test
   void detectsIgnoredVersion() throws Exception {
     assertDetected(
         Check.P4, OBJECT + "log/ObjectLog.java", Map.of("objectVersion >= contentVersion", "true"));

@@ -258,6 +258,23 @@ final class RepairClusterTest {
   }
 
   @Test
+  void deployRefusesToRemoveMethodOfAnUndecidedExchangesCall() throws Exception {
+    Path world = deployWithMethod("unusedMethod() {}");
+    deployWithMethod(
+        "visit(ctx, call) { ctx.exchange(() => ({ calls: [call] })).catch(() => {}); }, admit() {}");
+    client.call("account/host", "getCallId", Map.of(), null);
+    // The call waits for its absent object while an import checks its file.
+    try (ImportSession _ = new ImportSession(client)) {
+      client.call(
+          "account/host", "visit", Map.of("object", "account/tower", "method", "admit"), null);
+      assertThat(runCommand("deploy", world, "--dry-run").requireFailure())
+          .contains("account.admit", "queued message from account/host to account/tower");
+    } finally {
+      client.waitUntilIdle(Duration.ofSeconds(60));
+    }
+  }
+
+  @Test
   void deployRefusesToRemoveMethodOfMessageThatWaitsForACreation() throws Exception {
     Path world = deployWithMethod("unusedMethod() {}");
     deployWithMethod(

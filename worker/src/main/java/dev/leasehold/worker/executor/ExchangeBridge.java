@@ -7,8 +7,10 @@ import dev.leasehold.object.exchange.ExchangeAgent;
 import dev.leasehold.object.exchange.ExchangeHost;
 import dev.leasehold.object.exchange.Hook;
 import dev.leasehold.object.exchange.OperationId;
+import dev.leasehold.object.exchange.PreparedCall;
 import dev.leasehold.object.schedule.Schedule;
 import dev.leasehold.protocol.asset.Legs;
+import dev.leasehold.protocol.asset.ObjectLeg;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.protocol.release.RuntimeTypes;
@@ -81,12 +83,40 @@ final class ExchangeBridge implements ExchangeHost {
   }
 
   @Override
-  public boolean runCommit(OperationId operation) {
-    Failure failure = handlers.runCommit(operation);
+  public boolean runCommit(OperationId operation, byte[] callResults) {
+    Failure failure = handlers.runCommit(operation, callResults);
     if (failure != null) {
       rejectOperation(operation, failure);
     }
     return failure == null;
+  }
+
+  @Override
+  public CallOutcome previewCall(String caller, ObjectLeg.Call call, byte[] origin) {
+    Activation activation = turn.getActivation();
+    Chain chain = CHAIN_CODEC.decode(origin);
+    chainBudget.countMessages(chain, 1);
+    TypeBinding type = activation.getType();
+    MethodBinding method = type == null ? null : type.findMethodOrQuery(call.method());
+    Failure failure =
+        MethodInvoker.checkInvocation(
+            activation, call.method(), method, /* queryOnly= */ false, chain, clock.getNanoTime());
+    failure = failure != null ? failure : chainBudget.checkLimits(chain);
+    CallOutcome outcome =
+        failure != null
+            ? new CallFailure(failure)
+            : handlers.previewCall(
+                requireNonNull(method), call.argumentsJson().getBytes(UTF_8), caller, chain);
+    if (outcome instanceof CallFailure(Failure cause)) {
+      turn.history.setFailure(
+          chain.callId(), call.method(), activation.getBoundReleaseNumber(), cause.code());
+    }
+    return outcome;
+  }
+
+  @Override
+  public void applyCall(ObjectLeg.Call call, byte[] origin, PreparedCall prepared) {
+    handlers.applyCall(call.method(), CHAIN_CODEC.decode(origin), prepared);
   }
 
   @Override

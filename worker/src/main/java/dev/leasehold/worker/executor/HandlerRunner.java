@@ -3,18 +3,23 @@ package dev.leasehold.worker.executor;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.object.exchange.ExchangeAgent;
+import dev.leasehold.object.exchange.ExchangeHost;
 import dev.leasehold.object.exchange.OperationId;
+import dev.leasehold.object.exchange.PreparedCall;
 import dev.leasehold.object.schedule.SleepTable;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.control.ScriptLogEntry;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
+import dev.leasehold.script.CallPreview;
 import dev.leasehold.script.HandlerKind;
 import dev.leasehold.script.Invocation;
 import dev.leasehold.script.PlanResult;
 import dev.leasehold.script.ScriptInstance;
 import dev.leasehold.script.StepResult;
 import dev.leasehold.script.SuspendedHandler;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -187,6 +192,51 @@ final class HandlerRunner {
             .limitExceeded());
   }
 
+  /** See {@link ExchangeHost#previewCall}. {@code method} has passed its checks. */
+  ExchangeHost.CallOutcome previewCall(
+      MethodBinding method, byte[] arguments, String caller, Chain chain) {
+    Activation activation = turn.getActivation();
+    TypeBinding type = requireNonNull(activation.getType());
+    HandlerContext handler = enterCall(method.name, type.releaseNumber, chain);
+    turn.chargeTo(method);
+    var invocation = new Invocation(method.kind, method.name, arguments, caller, chain.callId());
+    List<PreparedCall.Effect> effects = new ArrayList<>(0);
+    CallPreview preview =
+        host.recordEffects(
+            effects, () -> activation.getScript().previewCall(type.scripts, invocation, host));
+    chargeIfOverrun(preview.step().limitExceeded());
+    Failure failure = preview.step().failure();
+    if (failure != null) {
+      reportFailure(handler, failure);
+      return new ExchangeHost.CallFailure(failure);
+    }
+    return new ExchangeHost.CallSuccess(
+        requireNonNull(preview.step().result()), new PreparedCall(preview.changes(), effects));
+  }
+
+  /** See {@link ExchangeHost#applyCall}. */
+  void applyCall(String method, Chain chain, PreparedCall call) {
+    enterCall(method, turn.getActivation().getReleaseNumber(), chain);
+    turn.getActivation().getScript().applyCallChanges(call.changes());
+    call.effects().forEach(host::applyEffect);
+    host.endStep();
+  }
+
+  private HandlerContext enterCall(String method, int releaseNumber, Chain chain) {
+    var handler =
+        new HandlerContext(
+            ReplyAddress.NONE,
+            method,
+            releaseNumber,
+            chain,
+            clock.getWallTimeMillis(),
+            turn.getRoot());
+    host.beginStep(handler, false);
+    currentHandlerId = 0;
+    turn.history.setHandler(chain.callId(), method, releaseNumber);
+    return handler;
+  }
+
   /** Limits the hook runs that follow. Passing the limit is an overrun of the given hook. */
   Function<@Nullable MethodBinding, @Nullable Failure> startHookLimit(@Nullable String player) {
     BooleanSupplier isExceeded = context.engine().startCpuLimit(HOOK_LIMIT_FACTOR);
@@ -308,10 +358,12 @@ final class HandlerRunner {
     return result;
   }
 
-  @Nullable Failure runCommit(OperationId operation) {
+  @Nullable Failure runCommit(OperationId operation, byte[] callResults) {
     enterHandler(operation.handlerId());
     PlanResult result =
-        turn.getActivation().getScript().runCommit(operation.handlerId(), operation.index(), host);
+        turn.getActivation()
+            .getScript()
+            .runCommit(operation.handlerId(), operation.index(), callResults, host);
     chargeIfOverrun(result.limitExceeded());
     host.endStep();
     return result.failure();

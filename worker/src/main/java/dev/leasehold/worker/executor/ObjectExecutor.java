@@ -52,6 +52,7 @@ public final class ObjectExecutor implements AutoCloseable {
   private final CrashLoopDetector crashLoops;
   private final ActivationDriver driver;
   private final OverdueTicks overdueTicks;
+  private final LockAges lockAges;
   private final ShardRegistrations registrations;
 
   private volatile ExecutorStatus status = ExecutorStatus.EMPTY;
@@ -77,6 +78,7 @@ public final class ObjectExecutor implements AutoCloseable {
     releases = new ReleaseCache(context, clock, scheduler);
     memory = new MemoryBudget(context.memory(), clock);
     overdueTicks = new OverdueTicks(clock, context.metrics());
+    lockAges = new LockAges(clock);
     queueLimits = new QueueLimits(clock, releases);
     crashLoops = new CrashLoopDetector(context, clock, turn, scheduler, releases);
     RetainedLogLimit logLimit =
@@ -244,7 +246,11 @@ public final class ObjectExecutor implements AutoCloseable {
     overdueTicks.scanIfDue(registrations.listCurrent());
     status =
         new ExecutorStatus(
-            activeCount, tickingCount, admission.getQueuedInputCount(), loadPermille);
+            activeCount,
+            tickingCount,
+            admission.getQueuedInputCount(),
+            loadPermille,
+            lockAges.getMaxAgeMillis(registrations.listCurrent()));
     scheduleUnlessClosed(STATUS_INTERVAL_NANOS, () -> publishStatus(nowNanos, busyNanos));
   }
 

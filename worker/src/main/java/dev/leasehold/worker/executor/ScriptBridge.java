@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.leasehold.object.exchange.ExchangeAgent;
 import dev.leasehold.object.exchange.OperationId;
+import dev.leasehold.object.exchange.PreparedCall;
 import dev.leasehold.object.log.ObjectLog;
 import dev.leasehold.object.schedule.ObjectTimer;
 import dev.leasehold.object.schedule.Schedule;
@@ -11,6 +12,7 @@ import dev.leasehold.object.schedule.SleepTable;
 import dev.leasehold.protocol.control.ScriptLogEntry;
 import dev.leasehold.protocol.object.ObjectEvent;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
+import dev.leasehold.script.CallPreview;
 import dev.leasehold.script.LedgerView;
 import dev.leasehold.script.LoadedRelease;
 import dev.leasehold.script.ScriptHost;
@@ -47,6 +49,9 @@ final class ScriptBridge implements ScriptHost {
 
   /** Not null during a provisional {@code init}. */
   private @Nullable Consumer<InitEffect> initEffectSink;
+
+  /** Not null during an exchange's call, whose effects wait for the decision. */
+  private @Nullable List<PreparedCall.Effect> callEffects;
 
   private int messageCount;
 
@@ -104,6 +109,32 @@ final class ScriptBridge implements ScriptHost {
       return init.get();
     } finally {
       initEffectSink = null;
+    }
+  }
+
+  /** Runs an exchange's call, and adds its effects to {@code effects} and not to the turn. */
+  CallPreview recordEffects(List<PreparedCall.Effect> effects, Supplier<CallPreview> call) {
+    callEffects = effects;
+    try {
+      return call.get();
+    } finally {
+      callEffects = null;
+    }
+  }
+
+  /** Applies an effect that {@link #recordEffects} has kept. */
+  void applyEffect(PreparedCall.Effect effect) {
+    switch (effect) {
+      case PreparedCall.Send message ->
+          send(message.targets(), message.method(), message.arguments());
+      case PreparedCall.Emit(ObjectEvent event) -> emit(event);
+      case PreparedCall.Publish(String topic, byte[] data) -> publish(topic, data);
+      case PreparedCall.ChangeBalance(String currency, long difference) ->
+          changeBalance(currency, difference);
+      case PreparedCall.SetTimer(ObjectTimer timer) ->
+          turn.getActivation().getSchedule().setTimer(timer);
+      case PreparedCall.CancelTimer(String name) -> cancelTimer(name);
+      case PreparedCall.SetTicking(boolean isTicking) -> setTicking(isTicking);
     }
   }
 
@@ -246,6 +277,10 @@ final class ScriptBridge implements ScriptHost {
 
   @Override
   public void send(List<String> targets, String method, byte[] arguments) {
+    if (callEffects != null) {
+      callEffects.add(new PreparedCall.Send(targets, method, arguments));
+      return;
+    }
     messageCount += targets.size();
     int releaseNumber = handler.releaseNumber();
     ObjectMessage message =
@@ -266,11 +301,19 @@ final class ScriptBridge implements ScriptHost {
 
   @Override
   public void publish(String topic, byte[] data) {
+    if (callEffects != null) {
+      callEffects.add(new PreparedCall.Publish(topic, data));
+      return;
+    }
     queues.publishEntry(topic, new String(data, UTF_8));
   }
 
   @Override
   public void changeBalance(String currency, long difference) {
+    if (callEffects != null) {
+      callEffects.add(new PreparedCall.ChangeBalance(currency, difference));
+      return;
+    }
     getLedger().adjustBalance(currency, difference);
     queues.publishBalanceChange(currency, difference);
   }
@@ -339,6 +382,10 @@ final class ScriptBridge implements ScriptHost {
 
   @Override
   public void emit(ObjectEvent event) {
+    if (callEffects != null) {
+      callEffects.add(new PreparedCall.Emit(event));
+      return;
+    }
     if (initEffectSink == null) {
       turn.addEvent(event);
     } else {
@@ -348,23 +395,30 @@ final class ScriptBridge implements ScriptHost {
 
   @Override
   public void setTimer(String name, long delayMillis, String method, byte[] arguments) {
-    Activation activation = turn.getActivation();
-    if (!activation.isDestroyed()) {
-      activation
-          .getSchedule()
-          .setTimer(
-              new ObjectTimer(
-                  name, getWallTimeMillis() + delayMillis, method, arguments, getPlayer()));
+    var timer =
+        new ObjectTimer(name, getWallTimeMillis() + delayMillis, method, arguments, getPlayer());
+    if (callEffects != null) {
+      callEffects.add(new PreparedCall.SetTimer(timer));
+    } else if (!turn.getActivation().isDestroyed()) {
+      turn.getActivation().getSchedule().setTimer(timer);
     }
   }
 
   @Override
   public void cancelTimer(String name) {
+    if (callEffects != null) {
+      callEffects.add(new PreparedCall.CancelTimer(name));
+      return;
+    }
     turn.getActivation().getSchedule().removeTimer(name);
   }
 
   @Override
   public void setTicking(boolean ticking) {
+    if (callEffects != null) {
+      callEffects.add(new PreparedCall.SetTicking(ticking));
+      return;
+    }
     Activation activation = turn.getActivation();
     activation.getSchedule().setStopped(!ticking);
     activation.setTicking(ticking && activation.exists());

@@ -1,6 +1,6 @@
 import { defineObject, refuse } from "leasehold";
 import { holderDefinition } from "./lib/holding.js";
-import { appendEntry } from "./lib/log.js";
+import { appendEntry, observeLog } from "./lib/log.js";
 
 /** Runs `action` between a first and a last log entry; the last one records a refusal. */
 async function runLogged(ctx, token, action) {
@@ -27,9 +27,58 @@ async function runTrade(ctx, token, terms) {
   return [committed, appendEntry(ctx, `${token}/settled`, { moveCount: moves[0].moveCount })];
 }
 
+const MIN_POINTS = -100;
+
+/** Points are plain state. All traders begin with 0, so that is always their sum. */
+function addPoints(ctx, { token, amount }) {
+  const points = (ctx.state.points ?? 0) + amount;
+  ctx.state.points = points;
+  const entry = appendEntry(ctx, token);
+  ctx.send(ctx.id, "confirmPoints", { token });
+  if (points < MIN_POINTS) refuse("overdrawn", {});
+  return entry;
+}
+
+const readPoints = (ctx) => ({ ...observeLog(ctx), points: ctx.state.points ?? 0 });
+
 export default defineObject({
   ...holderDefinition,
+  queries: { readPoints },
   methods: {
+    addPoints,
+
+    confirmPoints(ctx, { token }) {
+      appendEntry(ctx, `${token}/notice`);
+    },
+
+    /** Either party may be this object. With `isRefused`, the decision cancels both calls. */
+    payPoints: (ctx, { token, from, to, amount, isRefused }) =>
+      runLogged(ctx, token, async () => {
+        const calls = [
+          { object: from, method: "addPoints", args: { token: `${token}/debit`, amount: -amount } },
+          { object: to, method: "addPoints", args: { token: `${token}/credit`, amount } },
+        ];
+        const { result } = await ctx.exchange(() => ({
+          calls: calls.filter(({ object }) => object !== ctx.id),
+          commit(entries) {
+            const ownEntries = calls.filter(({ object }) => object === ctx.id).map(({ args }) => addPoints(ctx, args));
+            if (isRefused) refuse("planned", {});
+            return [...entries, ...ownEntries, appendEntry(ctx, `${token}/paid`)];
+          },
+        }));
+        return result;
+      }),
+
+    /** Reads this object and `targets` in one transaction. */
+    sumPoints: (ctx, { token, targets }) =>
+      runLogged(ctx, token, async () => {
+        const { result } = await ctx.exchange(() => ({
+          calls: targets.map((object) => ({ object, method: "readPoints" })),
+          commit: (readings) => [...readings, readPoints(ctx)],
+        }));
+        return result;
+      }),
+
     provision: (ctx, { token, gold, items }) =>
       runLogged(ctx, token, async () => {
         ctx.balances.mint("gold", gold);
