@@ -248,3 +248,14 @@ tests:
         exp_alerts:
           - exp_labels: { topic: kills }
             exp_annotations: { summary: "A group of topic kills is 2GiB behind. Its publishers stop at 16 GiB." }
+  - interval: 30s
+    input_series:
+      - series: leasehold_archive_age_seconds
+        values: 70x20 100+30x60
+    alert_rule_test:
+      - { alertname: LeaseholdArchiveStale, eval_time: 12m }
+      - alertname: LeaseholdArchiveStale
+        eval_time: 14m
+        exp_alerts:
+          - exp_annotations:
+              { summary: "The archive's last cut is 5m 10s old. See the output of 'leasehold backup --follow'." }

@@ -62,6 +62,11 @@ groups:
         for: 2m
         annotations:
           summary: "{{ $value }} objects of shard {{ $labels.shard }} wait for a worker."
+      # It ends after a week, so that an archive can be given up.
+      - alert: LeaseholdArchiveStale
+        expr: max by (job) (leasehold_archive_age_seconds) > 300 < 7 * 86400
+        annotations:
+          summary: "The archive's last cut is {{ $value | humanizeDuration }} old. See the output of 'leasehold backup --follow'."
       - alert: LeaseholdFeedLag
         expr: max by (job, topic) (leasehold_feed_lag_bytes_max) > 0
         for: 5m

@@ -147,8 +147,11 @@ public final class StoreNode implements AutoCloseable {
           @Override
           public StateMachine createControlMachine(
               ShardContext context, ShardHosts hosts, StorageView view) {
-            return new ControlStateMachine(
-                hosts, context.routerFactory(), context.isDataLossAccepted(), view);
+            ControlStateMachine machine =
+                new ControlStateMachine(
+                    hosts, context.routerFactory(), context.isDataLossAccepted(), view);
+            machine.archiveAge.exportTo(meterRegistry, context.loop()::getTimeMillis);
+            return machine;
           }
         });
   }

@@ -107,6 +107,11 @@ public final class ArchiveWriter implements AutoCloseable {
       long addedBytes = store.countBytes() - previousBytes;
       ArchivedCut archived = commitCut(description);
       maintenance.startWork(archived);
+      try {
+        cut.reportArchived();
+      } catch (IOException error) {
+        warningListener.accept("cannot report the cut to the cluster: " + error.getMessage());
+      }
       return new Result(
           archived.number(),
           archived.timeMillis(),

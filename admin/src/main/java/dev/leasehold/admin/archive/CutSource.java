@@ -25,6 +25,9 @@ public interface CutSource {
 
     void runOnAllShards(GroupTask task) throws IOException, InterruptedException;
 
+    /** Tells the cluster, for its metric, that the cut is on disk. */
+    void reportArchived() throws IOException, InterruptedException;
+
     @Override
     void close();
   }

@@ -123,6 +123,8 @@ public record DataRoute<Q, R>(String name, Codec<Q> requestCodec, Codec<R> respo
       defineRoute("take-settled-cut", ShardResponse.Done.class, Cut.class);
   public static final DataRoute<ArchiveCutRequest, ArchiveCut> TAKE_ARCHIVE_CUT =
       defineRoute("take-archive-cut", ArchiveCutRequest.class, ArchiveCut.class);
+  public static final DataRoute<ClusterTime, ShardResponse.Done> REPORT_ARCHIVED_CUT =
+      defineRoute("report-archived-cut", ClusterTime.class, ShardResponse.Done.class);
   public static final DataRoute<ChangeRequest, ShardResponse> READ_CHANGES =
       defineRoute("read-changes", ChangeRequest.class, ShardResponse.class);
   public static final DataRoute<Cut, ShardResponse.Done> RELEASE_CUT =

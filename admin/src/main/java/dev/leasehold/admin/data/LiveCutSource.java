@@ -48,6 +48,12 @@ public final class LiveCutSource implements CutSource {
       }
 
       @Override
+      public void reportArchived() throws IOException, InterruptedException {
+        client.sendRequest(
+            DataRoute.REPORT_ARCHIVED_CUT, new DataRoute.ClusterTime(description.timeMillis()));
+      }
+
+      @Override
       public void close() {
         cut.close();
       }

@@ -60,7 +60,7 @@ public final class Restorer {
     int shardCount = BackupManifest.readFrom(staged).shardMap().getShardCount();
     if (requestedCount != null && requestedCount != shardCount) {
       throw new IllegalArgumentException(
-          "--shards is %d, but the backup has %d; only export and import change the shard count"
+          "--shards is %d, but the backup has %d; change the count after the restore, with 'leasehold shard'"
               .formatted(requestedCount, shardCount));
     }
     return shardCount;

@@ -74,6 +74,10 @@ public sealed interface ControlChange {
   @Tag(220)
   record SetShardPlan(ShardPlan plan) implements ControlChange {}
 
+  /** An archive has the cut of {@code timeMillis} on disk. */
+  @Tag(315)
+  record RecordArchivedCut(long timeMillis) implements ControlChange {}
+
   /** Proposed by the leader once every registered node supports {@code version}. */
   @Tag(20)
   record ActivateFormat(int version) implements ControlChange {}

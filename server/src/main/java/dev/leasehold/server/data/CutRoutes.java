@@ -6,8 +6,10 @@ import static java.util.Objects.requireNonNull;
 import dev.leasehold.admin.data.DataRoute;
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.gateway.admin.ClusterAccess;
+import dev.leasehold.gateway.admin.ShardMapLock;
 import dev.leasehold.gateway.http.Routes;
 import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.control.ControlChange;
 import dev.leasehold.protocol.control.ControlRequest;
 import dev.leasehold.protocol.control.ControlResponse;
 import dev.leasehold.protocol.shard.Frame;
@@ -16,6 +18,7 @@ import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.transport.control.ControlClient;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -58,8 +61,8 @@ final class CutRoutes {
         DataRoute.READ_OBJECTS,
         page ->
             (ShardResponse.ImagePage)
-                readShard(
-                    page.groupId(),
+                readPage(
+                    page,
                     new ShardRequest.ReadCutObjects(
                         page.cutId(), new String(page.after(), UTF_8))));
     DataRoutes.addBinaryRoute(
@@ -67,9 +70,7 @@ final class CutRoutes {
         DataRoute.READ_RUNTIME_RECORDS,
         page ->
             (ShardResponse.RuntimeRecordPage)
-                readShard(
-                    page.groupId(),
-                    new ShardRequest.ReadCutRuntimeRecords(page.cutId(), page.after())));
+                readPage(page, new ShardRequest.ReadCutRuntimeRecords(page.cutId(), page.after())));
     DataRoutes.addBinaryRoute(
         routes,
         DataRoute.CONTINUE_LOG,
@@ -79,12 +80,17 @@ final class CutRoutes {
         DataRoute.READ_SEGMENT_WRITES,
         page ->
             (ShardResponse.SegmentWritePage)
-                readShard(
-                    page.groupId(),
-                    new ShardRequest.ReadCutSegmentWrites(page.cutId(), page.after())));
+                readPage(page, new ShardRequest.ReadCutSegmentWrites(page.cutId(), page.after())));
     DataRoutes.addBinaryRoute(routes, DataRoute.TAKE_ARCHIVE_CUT, this::takeArchiveCut);
     DataRoutes.addBinaryRoute(
         routes, DataRoute.READ_CHANGES, changes -> readShard(changes.shardId(), changes.read()));
+    DataRoutes.addBinaryRoute(
+        routes,
+        DataRoute.REPORT_ARCHIVED_CUT,
+        time -> {
+          cluster.applyChange(new ControlChange.RecordArchivedCut(time.timeMillis()));
+          return new ShardResponse.Done();
+        });
     DataRoutes.addBinaryRoute(routes, DataRoute.READ_ENTRIES, this::readEntries);
   }
 
@@ -126,9 +132,22 @@ final class CutRoutes {
   }
 
   private DataRoute.Cut takeCut(boolean requiresSettledState) {
-    return captureCut((cutId, _) -> new ShardRequest.CaptureCut(cutId, requiresSettledState)).cut();
+    DataRoute.Cut cut =
+        captureCut((cutId, _) -> new ShardRequest.CaptureCut(cutId, requiresSettledState)).cut();
+    createReadLock(cut.id()).renew();
+    return cut;
   }
 
+  /** Ranges may move while a cut is read, but its shards must stay. */
+  private ShardMapLock createReadLock(long cutId) {
+    return new ShardMapLock(
+        cluster.getControl(),
+        cutId,
+        "a backup, export or audit",
+        ControlRequest.LockMode.KEEP_SHARDS);
+  }
+
+  /** It delays no shard's removal, because a follower loses little by starting again. */
   private DataRoute.ArchiveCut takeArchiveCut(DataRoute.ArchiveCutRequest request) {
     return captureCut(
         (cutId, shardId) ->
@@ -141,6 +160,19 @@ final class CutRoutes {
 
   /** {@code createCapture} takes the IDs of the cut and of a shard. */
   private DataRoute.ArchiveCut captureCut(BiFunction<Long, Integer, ShardRequest> createCapture) {
+    List<DataRoute.ArchiveCut> cuts = new ArrayList<>();
+    return cluster.runWithStableMap(
+        "a cut",
+        () -> {
+          // An earlier run has lost the lock.
+          cuts.forEach(obsolete -> releaseCut(obsolete.cut().id()));
+          cuts.add(captureWithRetries(createCapture));
+          return cuts.getLast();
+        });
+  }
+
+  private DataRoute.ArchiveCut captureWithRetries(
+      BiFunction<Long, Integer, ShardRequest> createCapture) {
     for (int attempt = 1; ; attempt++) {
       // No channel is held until every shard has a leader.
       ShardResponse.Status status =
@@ -175,6 +207,7 @@ final class CutRoutes {
   /** Does not wait for the shards, because each also frees an unused cut by itself. */
   private ShardResponse.Done releaseCut(long cutId) {
     shards.notifyAllShards(new ShardRequest.ReleaseCut(cutId), LEADER_TIMEOUT);
+    createReadLock(cutId).release();
     return new ShardResponse.Done();
   }
 
@@ -191,12 +224,17 @@ final class CutRoutes {
               .entries());
     }
     return (ShardResponse.EntryPage)
-        readShard(page.groupId(), new ShardRequest.ReadCutEntries(page.cutId(), page.after()));
+        readPage(page, new ShardRequest.ReadCutEntries(page.cutId(), page.after()));
+  }
+
+  private ShardResponse readPage(DataRoute.PageRequest page, ShardRequest request) {
+    createReadLock(page.cutId()).renew();
+    return readShard(page.groupId(), request);
   }
 
   private ShardResponse readShard(int shardId, ShardRequest request) {
     if (!cluster.getShardMap().hasShard(shardId)) {
-      throw new ApiException(ErrorCode.INVALID_REQUEST, "the cluster has no shard " + shardId);
+      throw new ApiException(ErrorCode.UNAVAILABLE, "the cluster has no shard " + shardId);
     }
     return shards.sendToShard(shardId, request);
   }

@@ -54,13 +54,20 @@ final class ShardRequests {
       List<T> values,
       Function<T, String> getObjectId,
       Function<List<T>, ShardRequest> createRequest) {
-    Map<Integer, ShardRequest> requests =
-        values.stream()
-            .collect(
-                Collectors.groupingBy(
-                    value -> cluster.getShardMap().getShardId(getObjectId.apply(value)),
-                    Collectors.collectingAndThen(Collectors.toList(), createRequest)));
-    return sendRequests(requests, DEFAULT_TIMEOUT);
+    return cluster.runWithStableMap(
+        "an import",
+        () -> sendRequests(groupByShard(values, getObjectId, createRequest), DEFAULT_TIMEOUT));
+  }
+
+  private <T> Map<Integer, ShardRequest> groupByShard(
+      List<T> values,
+      Function<T, String> getObjectId,
+      Function<List<T>, ShardRequest> createRequest) {
+    return values.stream()
+        .collect(
+            Collectors.groupingBy(
+                value -> cluster.getShardMap().getShardId(getObjectId.apply(value)),
+                Collectors.collectingAndThen(Collectors.toList(), createRequest)));
   }
 
   private List<ShardResponse> sendRequests(Map<Integer, ShardRequest> requests, Duration timeout) {
@@ -84,6 +91,10 @@ final class ShardRequests {
     ShardResponse response = future.join();
     if (response instanceof ShardResponse.Failure failure) {
       throw new ApiException(failure.code(), failure.message());
+    }
+    if (response instanceof ShardResponse.WrongShard) {
+      throw new ApiException(
+          ErrorCode.UNAVAILABLE, "a range has just moved to another shard; repeat the request");
     }
     return response;
   }

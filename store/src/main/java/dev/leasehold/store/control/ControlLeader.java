@@ -205,6 +205,7 @@ final class ControlLeader implements Leader {
           ControlChange.RecordDataLoss _,
           ControlChange.RepublishSettings _,
           ControlChange.SetShardPlan _,
+          ControlChange.RecordArchivedCut _,
           ControlChange.RemoveTokenKey _ ->
           responder.accept(result);
       case ControlChange.UpdateNodes update -> {

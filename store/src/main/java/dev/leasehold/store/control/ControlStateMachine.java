@@ -55,8 +55,10 @@ public final class ControlStateMachine implements StateMachine {
   private record NodeTable(
       Map<String, NodeInfo> nodes,
       @Added @Nullable CellAssignment cells,
-      @Added @Nullable ShardPlan shardPlan) {}
+      @Added @Nullable ShardPlan shardPlan,
+      @Added long archivedCutMillis) {}
 
+  public final ArchiveAge archiveAge = new ArchiveAge();
   private final ShardHosts hosts;
   private final Supplier<ClusterRouter> routerFactory;
   private final BooleanSupplier isDataLossAccepted;
@@ -103,6 +105,7 @@ public final class ControlStateMachine implements StateMachine {
       nodes.putAll(table.nodes());
       cells = requireNonNullElse(table.cells(), cells);
       shardPlan = table.shardPlan();
+      archiveAge.setCutTimeMillis(table.archivedCutMillis());
     }
   }
 
@@ -146,6 +149,7 @@ public final class ControlStateMachine implements StateMachine {
       isDirty = true;
       if (!(request.change() instanceof ControlChange.UpdateNodes
           || request.change() instanceof ControlChange.AssignCells
+          || request.change() instanceof ControlChange.RecordArchivedCut
           || request.change() instanceof ControlChange.SetShardPlan)) {
         state.saveResult(request.changeId(), result);
       }
@@ -186,6 +190,10 @@ public final class ControlStateMachine implements StateMachine {
       case ControlChange.AdoptSettings adopt -> adoptSettings(adopt);
       case ControlChange.AssignCells assign -> {
         cells = assign.cells();
+        yield new ControlResponse.Done();
+      }
+      case ControlChange.RecordArchivedCut(long timeMillis) -> {
+        archiveAge.setCutTimeMillis(timeMillis);
         yield new ControlResponse.Done();
       }
       case ControlChange.SetShardPlan set -> {
@@ -230,7 +238,9 @@ public final class ControlStateMachine implements StateMachine {
       entries.add(new ShardResponse.StorageEntry(STATE_KEY, state.encode()));
       entries.add(
           new ShardResponse.StorageEntry(
-              NODES_KEY, NODES_CODEC.encode(new NodeTable(nodes, cells, shardPlan))));
+              NODES_KEY,
+              NODES_CODEC.encode(
+                  new NodeTable(nodes, cells, shardPlan, archiveAge.getCutTimeMillis()))));
       releases.forEach(release -> entries.add(toEntry(release)));
       isDirty = false;
     }
@@ -272,6 +282,7 @@ public final class ControlStateMachine implements StateMachine {
   public Leader startLeader(ReplicatedLog log) {
     leader = new ControlLeader(this, log, routerFactory.get());
     leader.start();
+    archiveAge.setLeading(true);
     return leader;
   }
 
@@ -285,6 +296,7 @@ public final class ControlStateMachine implements StateMachine {
   }
 
   void detachLeader() {
+    archiveAge.setLeading(false);
     leader = null;
   }
 

@@ -103,6 +103,9 @@ final class SimulatedCutSource implements CutSource {
     }
 
     @Override
+    public void reportArchived() {}
+
+    @Override
     public void close() {
       for (int shardId : description.cut().shardMap().getShardIds()) {
         cluster.submitShardRequest(shardId, new ShardRequest.ReleaseCut(description.cut().id()));

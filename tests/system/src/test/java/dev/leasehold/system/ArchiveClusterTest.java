@@ -1,15 +1,18 @@
 package dev.leasehold.system;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.admin.client.AdminClient;
 import dev.leasehold.admin.cluster.ClusterSize;
 import dev.leasehold.admin.cluster.LocalCluster;
+import dev.leasehold.admin.cluster.LocalNode;
 import dev.leasehold.cli.Main;
 import dev.leasehold.client.LeaseholdClient;
 import dev.leasehold.transport.machine.Polling;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -28,7 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Archives a loaded cluster of two shards while the follower and a leader are killed. */
 final class ArchiveClusterTest {
-  private static final int PLAYER_COUNT = 6;
+  private static final int PLAYER_COUNT = 4;
   private static final int INITIAL_GOLD = 100_000;
 
   /** The test reads its own clock, and a cut has the cluster's. */
@@ -124,6 +127,28 @@ final class ArchiveClusterTest {
             .asText());
     awaitCuts(4);
     killFollowers();
+    double ageSeconds = readArchiveAge(cluster);
+    assertThat(ageSeconds)
+        .isPositive()
+        .isLessThan(
+            (System.currentTimeMillis() - readCuts().get(4).path("timeMillis").asLong()) / 1e3);
+    assertThat(readArchiveAge(cluster)).isGreaterThan(ageSeconds);
+  }
+
+  private static double readArchiveAge(LocalCluster cluster) throws Exception {
+    List<Double> ages = new ArrayList<>();
+    for (LocalNode store : cluster.getStores()) {
+      if (cluster.findProcess(store.name()).isPresent()) {
+        try (InputStream metrics = cluster.getUrl(store).resolve("/metrics").toURL().openStream()) {
+          new String(metrics.readAllBytes(), UTF_8)
+              .lines()
+              .filter(line -> line.startsWith("leasehold_archive_age_seconds"))
+              .forEach(line -> ages.add(Double.valueOf(line.substring(line.lastIndexOf(' ')))));
+        }
+      }
+    }
+    assertThat(ages).hasSize(1);
+    return ages.getFirst();
   }
 
   private void runPayments(LeaseholdClient client, int playerIndex) {
