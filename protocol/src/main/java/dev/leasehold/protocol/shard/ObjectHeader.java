@@ -20,6 +20,11 @@ public record ObjectHeader(
     long eventCount,
     int failureCount,
     @Nullable Quarantine quarantine) {
+  /** Returns the header of an ID that has had no object. */
+  public static ObjectHeader createEmpty(String objectId, long epoch) {
+    return new ObjectHeader(objectId, epoch, 0, 0, 0, 0, 0, 0, 0, null);
+  }
+
   /** Returns whether the header records more than past leases of an ID without an object. */
   public boolean hasContent() {
     return flags != 0

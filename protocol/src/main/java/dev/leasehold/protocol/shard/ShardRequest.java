@@ -343,4 +343,15 @@ public sealed interface ShardRequest {
   /** Answered with {@link ShardResponse.HashLoad} after a measurement of one second. */
   @Tag(195)
   record MeasureHashLoad() implements ShardRequest {}
+
+  /** From the leader of a move's source. */
+  @Tag(196)
+  record ApplyMoveStep(MoveStep step) implements ShardRequest {}
+
+  /**
+   * From the leader of a move's source: these active objects are about to be handed over. Answered
+   * with {@link ShardResponse.Done} once the shard's executors can take them.
+   */
+  @Tag(197)
+  record PrepareSlice(List<String> objectIds) implements ShardRequest {}
 }

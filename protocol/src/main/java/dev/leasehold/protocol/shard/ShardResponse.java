@@ -212,4 +212,17 @@ public sealed interface ShardResponse {
     public static final int BUCKET_COUNT = 4096;
     public static final long BUCKET_WIDTH = ShardMap.HASH_LIMIT / BUCKET_COUNT;
   }
+
+  /**
+   * Answers a {@link MoveStep.Hold}.
+   *
+   * @param endSequence the end of the messages to the source that were not held
+   * @param receivedEnd see {@link MoveStep.Handover#receivedEnds}
+   */
+  @Tag(193)
+  record Held(long endSequence, long receivedEnd) implements ShardResponse {}
+
+  /** Answers a {@link MoveStep.StorePage}. */
+  @Tag(194)
+  record PageStored(long settingsVersion) implements ShardResponse {}
 }

@@ -98,7 +98,8 @@ public final class LegacyCheckpoints {
           consumedSets.stream().map(ConsumedSet.SequenceSet::end).toList(),
           localMessageCount,
           deadLetters,
-          ShardMap.createProvisional(outboxes.size()));
+          ShardMap.createProvisional(outboxes.size()),
+          null);
     }
   }
 

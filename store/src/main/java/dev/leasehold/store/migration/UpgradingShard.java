@@ -26,7 +26,7 @@ public final class UpgradingShard extends Shard {
         new LegacyEntries(
             getState(),
             context.shardId(),
-            LegacyCheckpoints.readConsumedSets(view, getState().outboxes.length));
+            LegacyCheckpoints.readConsumedSets(view, getState().getShardMap().getShardCount()));
   }
 
   /** Opens a replica on {@code view}, which {@link LegacyCheckpoints} has converted. */

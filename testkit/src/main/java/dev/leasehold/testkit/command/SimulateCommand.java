@@ -58,6 +58,11 @@ public final class SimulateCommand implements ExtensionCommand {
       description = "Use gateways, and 16 to 24 workers that each serve some of the shards.")
   private boolean hasCells;
 
+  @Option(
+      names = "--moves",
+      description = "Add and remove shards, and move ranges between them, during the faults.")
+  private boolean hasMoves;
+
   @Mixin private final OutputOptions output = new OutputOptions();
 
   private final AtomicInteger nextIndex = new AtomicInteger();
@@ -82,6 +87,9 @@ public final class SimulateCommand implements ExtensionCommand {
     if (seedCount < 1 || threadCount < 1) {
       throw new IllegalArgumentException(
           "--count (%d) and --threads (%d) must be positive".formatted(seedCount, threadCount));
+    }
+    if (hasCells && hasMoves) {
+      throw new IllegalArgumentException("--cells and --moves cannot be combined");
     }
     if (seedCount > 1) {
       // Every injected fault causes warnings. They help only when one seed is replayed.
@@ -120,14 +128,19 @@ public final class SimulateCommand implements ExtensionCommand {
     return failedSeeds.isEmpty() ? 0 : 1;
   }
 
+  private Simulation.Layout getLayout() {
+    return hasCells
+        ? Simulation.Layout.CELLS
+        : hasMoves ? Simulation.Layout.MOVES : Simulation.Layout.DEFAULT;
+  }
+
   private void runSeeds() {
     try (SimulatedWorld world = Simulation.createWorld()) {
       for (int index = nextIndex.getAndIncrement();
           index < seedCount && failedSeeds.size() < MAX_FAILURE_COUNT;
           index = nextIndex.getAndIncrement()) {
         long seed = firstSeed + index;
-        recordResult(
-            hasCells ? Simulation.runSeedWithCells(seed, world) : Simulation.runSeed(seed, world));
+        recordResult(Simulation.runSeed(seed, world, getLayout()));
       }
     } catch (IOException error) {
       throw new UncheckedIOException(error);
@@ -148,7 +161,10 @@ public final class SimulateCommand implements ExtensionCommand {
       failedSeeds.add(result.seed());
       System.err.printf(
           "Seed %d failed:%n%s%nReplay: leasehold simulate --seed %d%s%n",
-          result.seed(), result.failure(), result.seed(), hasCells ? " --cells" : "");
+          result.seed(),
+          result.failure(),
+          result.seed(),
+          hasCells ? " --cells" : hasMoves ? " --moves" : "");
     } else if (++passedCount % PROGRESS_INTERVAL == 0) {
       System.err.printf("%d of %d seeds passed%n", passedCount, seedCount);
     }

@@ -90,6 +90,20 @@ final class FaultInjector {
     scheduleFault((200L << random.nextInt(5)) * Scheduler.MILLISECOND);
   }
 
+  /** Interrupts the steps of range moves that {@code selector} chooses, until {@link #stop}. */
+  void interruptMoveSteps(MoveStepFaults.Selector selector) {
+    cluster.proposalListener =
+        new MoveStepFaults(
+                cluster,
+                (shardId, step) -> isStopped ? null : selector.selectFault(shardId, step),
+                name -> {
+                  if (!isStopped) {
+                    killNode(FaultKind.KILL_STORE, name);
+                  }
+                })
+            ::onProposed;
+  }
+
   /** Ends every fault and injects no more. */
   void stop() {
     isStopped = true;

@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 
 /**
  * Takes a consistent cut while other faults occur, restores each shard's state from it, and checks
@@ -18,12 +17,17 @@ import java.util.stream.IntStream;
 final class SimulatedBackup {
   private final SimulatedCluster cluster;
   private final long cutId;
+  private final List<Integer> shardIds;
+  private final List<ReplicaComparison> comparisons;
   private final List<Integer> initialEntryCounts;
 
   SimulatedBackup(SimulatedCluster cluster) {
     this.cluster = cluster;
     cutId = cluster.random.nextLong();
-    initialEntryCounts = cluster.shards.stream().map(SimulatedGroup::getCommittedCount).toList();
+    shardIds = cluster.listShardIds();
+    comparisons = shardIds.stream().map(cluster::getComparison).toList();
+    initialEntryCounts =
+        shardIds.stream().map(shardId -> cluster.shards.get(shardId).getCommittedCount()).toList();
   }
 
   /** Runs {@code onChecked} if the cut succeeds and passes its checks. */
@@ -36,8 +40,10 @@ final class SimulatedBackup {
                 cluster.scheduler.schedule(
                     0,
                     () -> {
-                      checkCut(states);
-                      onChecked.run();
+                      if (hasOneMap(states)) {
+                        checkCut(states);
+                        onChecked.run();
+                      }
                     }))
         .whenComplete((_, _) -> sendStep(new ShardRequest.ReleaseCut(cutId)));
   }
@@ -71,8 +77,7 @@ final class SimulatedBackup {
   }
 
   private <T> CompletableFuture<List<T>> runOnAllShards(IntFunction<CompletableFuture<T>> action) {
-    List<CompletableFuture<T>> results =
-        IntStream.range(0, cluster.shards.size()).mapToObj(action).toList();
+    List<CompletableFuture<T>> results = shardIds.stream().map(action::apply).toList();
     return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> results.stream().map(CompletableFuture::join).toList());
   }
@@ -96,31 +101,52 @@ final class SimulatedBackup {
                     : CompletableFuture.completedFuture(entries));
   }
 
+  /**
+   * The control group keeps the map from changing during a real cut. Here, such a cut is abandoned.
+   */
+  private boolean hasOneMap(List<ShardState> states) {
+    ShardMap shardMap = states.getFirst().getShardMap();
+    return shardMap.getShardIds().equals(shardIds)
+        && states.stream().allMatch(state -> state.getShardMap().equals(shardMap))
+        && comparisons.equals(shardIds.stream().map(cluster::getComparison).toList());
+  }
+
   void checkCut(List<ShardState> states) {
-    for (int sourceId = 0; sourceId < states.size(); sourceId++) {
-      ShardState source = states.get(sourceId);
+    for (int sourceIndex = 0; sourceIndex < states.size(); sourceIndex++) {
+      ShardState source = states.get(sourceIndex);
+      int sourceId = shardIds.get(sourceIndex);
       if (cluster.checksState()
-          && !cluster
-              .getComparison(sourceId)
-              .hasSeenState(source, initialEntryCounts.get(sourceId))) {
+          && !comparisons
+              .get(sourceIndex)
+              .hasSeenState(source, initialEntryCounts.get(sourceIndex))) {
         throw new IllegalStateException(
             "The backup of shard %d is no state that it had after %d or more entries"
-                .formatted(sourceId, initialEntryCounts.get(sourceId)));
+                .formatted(sourceId, initialEntryCounts.get(sourceIndex)));
       }
-      for (int targetId = 0; targetId < states.size(); targetId++) {
-        Outbox outbox = source.outboxes[targetId];
-        long receivedEnd = states.get(targetId).getReceivedEnd(sourceId);
-        if (receivedEnd < outbox.getTrimmedCount() || receivedEnd > outbox.getNextSequence()) {
-          throw new IllegalStateException(
-              "In the backup, shard %d has received %d messages of shard %d; expected %d to %d"
-                  .formatted(
-                      targetId,
-                      receivedEnd,
-                      sourceId,
-                      outbox.getTrimmedCount(),
-                      outbox.getNextSequence()));
+      for (int targetId : shardIds) {
+        if (targetId != sourceId) {
+          checkChannel(
+              sourceId,
+              targetId,
+              source.outboxes[targetId],
+              states.get(shardIds.indexOf(targetId)).getReceivedEnd(sourceId));
         }
       }
+    }
+  }
+
+  private void checkChannel(int sourceId, int targetId, Outbox outbox, long receivedEnd) {
+    // A shard whose ID was used before begins with the other shards' numbers for its predecessor.
+    if ((receivedEnd < outbox.getTrimmedCount() && !cluster.hasReusedId(targetId))
+        || (receivedEnd > outbox.getNextSequence() && !cluster.hasReusedId(sourceId))) {
+      throw new IllegalStateException(
+          "In the backup, shard %d has received %d messages of shard %d; expected %d to %d"
+              .formatted(
+                  targetId,
+                  receivedEnd,
+                  sourceId,
+                  outbox.getTrimmedCount(),
+                  outbox.getNextSequence()));
     }
   }
 }

@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.WeakHashMap;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The control group's assignment of cells, which a worker gets with its next heartbeat. */
@@ -21,15 +21,16 @@ final class SimulatedCells {
 
   private final Map<String, SimulatedWorker> workers;
   private final Scheduler scheduler;
-  private final List<Integer> shardIds;
+  private final Supplier<List<Integer>> shardIds;
   private final CellMembers members;
   private final Map<SimulatedWorker, CellAssignment> delivered = new WeakHashMap<>();
   private CellAssignment assignment = CellAssignment.EMPTY;
 
-  SimulatedCells(Map<String, SimulatedWorker> workers, Scheduler scheduler, int shardCount) {
+  SimulatedCells(
+      Map<String, SimulatedWorker> workers, Scheduler scheduler, Supplier<List<Integer>> shardIds) {
     this.workers = workers;
     this.scheduler = scheduler;
-    shardIds = IntStream.range(0, shardCount).boxed().toList();
+    this.shardIds = shardIds;
     members = new CellMembers(scheduler.getNanoTime());
     scheduler.scheduleWhile(
         Scheduler.SECOND,
@@ -69,7 +70,7 @@ final class SimulatedCells {
             zones.put(name, "zone-" + Math.floorMod(name.hashCode(), ZONE_COUNT));
           }
         });
-    assignment = members.planCells(assignment, shardIds, zones, scheduler.getNanoTime());
+    assignment = members.planCells(assignment, shardIds.get(), zones, scheduler.getNanoTime());
     for (SimulatedWorker worker : workers.values()) {
       if (!assignment.equals(delivered.put(worker, assignment))) {
         worker.membership.setAssignment(assignment);

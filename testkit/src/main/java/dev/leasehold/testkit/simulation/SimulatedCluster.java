@@ -16,26 +16,17 @@ import dev.leasehold.protocol.object.ObjectRequest;
 import dev.leasehold.protocol.release.Release;
 import dev.leasehold.protocol.shard.CallKey;
 import dev.leasehold.protocol.shard.GatewayMessage;
-import dev.leasehold.protocol.shard.LinkMessage;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.protocol.shard.WorldSettings;
-import dev.leasehold.store.group.GroupHost;
-import dev.leasehold.store.group.OutputBudget;
-import dev.leasehold.store.group.StateMachine;
-import dev.leasehold.store.group.StorageView;
-import dev.leasehold.store.group.StoreServer;
-import dev.leasehold.store.migration.UpgradingShard;
-import dev.leasehold.store.shard.Shard;
-import dev.leasehold.store.shard.leader.ShardContext;
+import dev.leasehold.store.shard.state.ShardMetadata;
 import dev.leasehold.store.shard.state.ShardRestore;
+import dev.leasehold.store.shard.state.StorageKeys;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.EventLoop;
 import dev.leasehold.transport.InputBudget;
 import dev.leasehold.transport.Network;
-import dev.leasehold.transport.clocked.ClockedAcceptor;
 import dev.leasehold.transport.clocked.ClockedNetwork;
-import dev.leasehold.transport.clocked.FrameClock;
 import dev.leasehold.worker.executor.ExecutorLimits;
 import dev.leasehold.worker.executor.WorkerMetrics;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -50,6 +41,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -77,14 +69,18 @@ public final class SimulatedCluster {
   final Scheduler scheduler = new Scheduler();
   final SplittableRandom random;
   final SimulatedNetwork network;
+
+  /** By shard ID. It keeps the stopped groups of removed shards. */
   final List<SimulatedGroup> shards = new ArrayList<>();
+
   final List<String> storeNames;
   final Map<String, SimulatedWorker> workers = new TreeMap<>();
   final Map<String, SimulatedApiNode> gateways = new TreeMap<>();
   final SimulatedCells cells;
-  final Map<String, StoreServer> servers = new TreeMap<>();
+  final Map<String, SimulatedStore> stores = new TreeMap<>();
   private final Map<String, SimulatedProcess> processes = new TreeMap<>();
   private final List<ReplicaComparison> comparisons = new ArrayList<>();
+  private final Set<Integer> reusedShardIds = new HashSet<>();
   private final SimulatedWorld world;
   private final Options options;
   final MeterRegistry workerMeters = new SimpleMeterRegistry();
@@ -93,6 +89,9 @@ public final class SimulatedCluster {
   private final ClusterRouter operatorRouter;
   private WorldSettings settings = WorldSettings.INITIAL;
   private long callCount;
+
+  /** Gets the shard ID and entry of each proposal. */
+  BiConsumer<Integer, byte[]> proposalListener = (_, _) -> {};
 
   /** Whether the store nodes report that their disks are nearly full. */
   boolean isDiskSpaceLow;
@@ -200,10 +199,9 @@ public final class SimulatedCluster {
     storeNames =
         IntStream.range(0, options.storeCount()).mapToObj(index -> "store-" + index).toList();
     for (int shardId = 0; shardId < options.shardCount(); shardId++) {
-      shards.add(new SimulatedGroup(scheduler, network, random.split()));
-      comparisons.add(new ReplicaComparison(shardId));
+      addGroup(shardId);
     }
-    cells = new SimulatedCells(workers, scheduler, options.shardCount());
+    cells = new SimulatedCells(workers, scheduler, this::listShardIds);
     operatorRouter =
         new ClusterRouter(new SimulatedProcess("operator", scheduler, 0), network, storeNames);
   }
@@ -272,7 +270,9 @@ public final class SimulatedCluster {
     Function<EventLoop, ClusterRouter> routerFactory =
         loop -> new ClusterRouter(loop, network, storeNames);
     if (storeNames.contains(name)) {
-      startStore(process, () -> routerFactory.apply(process));
+      SimulatedStore store = new SimulatedStore(this, process);
+      stores.put(name, store);
+      store.start();
     } else {
       Network dataNetwork =
           new ClockedNetwork(
@@ -348,8 +348,8 @@ public final class SimulatedCluster {
     workers.values().forEach(this::publishSettings);
     gateways.values().forEach(this::publishSettings);
     return CompletableFuture.allOf(
-        IntStream.range(0, shards.size())
-            .mapToObj(
+        listShardIds().stream()
+            .map(
                 shardId ->
                     operatorRouter.sendShardRequest(
                         shardId, new ShardRequest.SetSettings(newSettings), TIMEOUT))
@@ -406,8 +406,8 @@ public final class SimulatedCluster {
 
   public <T extends ShardResponse> List<T> sendToAllShards(
       ShardRequest request, Class<T> responseType) {
-    return IntStream.range(0, shards.size())
-        .mapToObj(shardId -> responseType.cast(sendRequest(shardId, request)))
+    return listShardIds().stream()
+        .map(shardId -> responseType.cast(sendRequest(shardId, request)))
         .toList();
   }
 
@@ -439,7 +439,7 @@ public final class SimulatedCluster {
               .filter(ShardResponse.Status::isIdle)
               .map(ShardResponse.Status::sentMessageCount)
               .toList();
-      if (counts.size() == shards.size() && counts.equals(previousCounts)) {
+      if (counts.size() == statuses.size() && counts.equals(previousCounts)) {
         return;
       }
       if (scheduler.getNanoTime() > deadlineNanos) {
@@ -470,6 +470,64 @@ public final class SimulatedCluster {
   /** Returns the sum of a counter over all workers. */
   public long readWorkerCounter(String name) {
     return (long) workerMeters.get(name).functionCounter().count();
+  }
+
+  /** Lists the shards whose groups exist. */
+  List<Integer> listShardIds() {
+    return IntStream.range(0, shards.size())
+        .filter(shardId -> !shards.get(shardId).isStopped())
+        .boxed()
+        .toList();
+  }
+
+  /** Starts the replicas of a shard that {@code shardMap} does not have yet. */
+  void createGroup(int shardId, ShardMap shardMap) {
+    var metadata =
+        new ShardResponse.StorageEntry(
+            StorageKeys.getFirstKey(StorageKeys.METADATA),
+            ShardMetadata.createInitial(shardMap).encode());
+    addGroup(shardId).seedStorage(new MemoryStorage(List.of(metadata)));
+    updateStores(shardId);
+  }
+
+  void deleteGroup(int shardId) {
+    shards.get(shardId).stop();
+    updateStores(shardId);
+  }
+
+  private SimulatedGroup addGroup(int shardId) {
+    SimulatedGroup group = new SimulatedGroup(scheduler, network, random.split());
+    group.proposalListener = entry -> proposalListener.accept(shardId, entry);
+    if (shardId == shards.size()) {
+      shards.add(group);
+      comparisons.add(new ReplicaComparison(shardId));
+    } else {
+      shards.set(shardId, group);
+      reusedShardIds.add(shardId);
+      comparisons.set(shardId, new ReplicaComparison(shardId));
+    }
+    return group;
+  }
+
+  private void updateStores(int shardId) {
+    stores.forEach(
+        (name, store) -> {
+          if (!getProcess(name).isKilled()) {
+            store.updateGroup(shardId);
+          }
+        });
+  }
+
+  boolean hasReusedId(int shardId) {
+    return reusedShardIds.contains(shardId);
+  }
+
+  ShardMap getInitialMap() {
+    return initialMap;
+  }
+
+  long drawShardHeapBytes() {
+    return options.shardHeapBytes().applyAsLong(random);
   }
 
   ReplicaComparison getComparison(int shardId) {
@@ -509,17 +567,16 @@ public final class SimulatedCluster {
 
   List<Integer> listHostedShards(String storeName) {
     int storeIndex = storeNames.indexOf(storeName);
-    return IntStream.range(0, shards.size())
+    return listShardIds().stream()
         .filter(
             shardId ->
                 Math.floorMod(storeIndex - shardId * options.replicaCount(), storeNames.size())
                     < options.replicaCount())
-        .boxed()
         .toList();
   }
 
   boolean hasMajorityOfEveryShard(Collection<String> names) {
-    return IntStream.range(0, shards.size())
+    return listShardIds().stream()
         .allMatch(
             shardId ->
                 names.stream().filter(name -> listHostedShards(name).contains(shardId)).count()
@@ -551,60 +608,5 @@ public final class SimulatedCluster {
       worker.process.schedule(
           random.nextLong(100 * Scheduler.MILLISECOND), () -> worker.forwarder.updateWorld(view));
     }
-  }
-
-  private StateMachine createShard(String storeName, ShardContext context, StorageView view) {
-    SimulatedGroup group = shards.get(context.shardId());
-    CheckedShard checked =
-        options.checksState()
-            ? new CheckedShard(
-                context,
-                view,
-                getComparison(context.shardId()),
-                () -> group.getAppliedCount(storeName))
-            : null;
-    Shard shard = checked == null ? UpgradingShard.openShard(context, view) : checked.getShard();
-    shard.watchShardMap(requireNonNull(servers.get(storeName))::updateShardMap);
-    return checked == null ? shard : checked;
-  }
-
-  private void startStore(SimulatedProcess process, Supplier<ClusterRouter> routerFactory) {
-    StoreServer server = new StoreServer(process, "simulation", initialMap, storeNames);
-    servers.put(process.name, server);
-    FrameClock clock = new FrameClock(process::getNanoTime);
-    OutputBudget outputBudget = new OutputBudget(LARGE_HEAP_BYTES);
-    Map<String, List<Integer>> locations = new TreeMap<>();
-    storeNames.forEach(name -> locations.put(name, listHostedShards(name)));
-    server.setReplicaLocations(
-        new LinkMessage.ReplicaLocations(listHostedShards(process.name), locations));
-    for (int shardId : listHostedShards(process.name)) {
-      long heapBytes = options.shardHeapBytes().applyAsLong(random);
-      ShardContext context =
-          new ShardContext(
-              shardId,
-              initialMap,
-              new SimulatedThread(process),
-              task ->
-                  process.schedule(
-                      5 * network.drawLatencyNanos(), () -> process.runOnReaderThread(task)),
-              routerFactory,
-              process.meters,
-              () -> heapBytes,
-              () -> isDiskSpaceLow || lowDiskShardIds.contains(shardId),
-              () -> freeDiskBytes,
-              () -> isDataLossAccepted,
-              outputBudget,
-              inputBudget);
-      GroupHost host =
-          new GroupHost(shardId, context.loop(), view -> createShard(process.name, context, view));
-      shards.get(shardId).startReplica(process.name, host);
-      server.addGroup(host);
-      clock.addSequencer(shardId, host::executeAfterMessages, host::isLeading);
-    }
-    network.listen(
-        process.name + CLOCKED_SUFFIX,
-        process,
-        () -> new ClockedAcceptor(process, clock, server::createListener));
-    network.listen(process.name, process, server::createListener);
   }
 }

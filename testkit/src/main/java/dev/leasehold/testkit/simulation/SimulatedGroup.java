@@ -41,6 +41,8 @@ final class SimulatedGroup {
   long maxEntryBytes = Long.MAX_VALUE;
   private long maxFollowerLagNanos;
   private Predicate<String> mayLead = _ -> true;
+  private boolean isStopped;
+  Consumer<byte[]> proposalListener = _ -> {};
 
   SimulatedGroup(Scheduler scheduler, SimulatedNetwork network, RandomGenerator random) {
     this.scheduler = scheduler;
@@ -50,7 +52,7 @@ final class SimulatedGroup {
         CHECK_INTERVAL_NANOS,
         () -> {
           checkLeader();
-          return true;
+          return !isStopped;
         });
   }
 
@@ -75,6 +77,23 @@ final class SimulatedGroup {
             source == null ? initialImage : source.getFlushedImage(),
             committedEntries,
             random));
+  }
+
+  /** Closes all replicas, as after the removal of the shard. */
+  void stop() {
+    isStopped = true;
+    current = null;
+    replicas.values().forEach(SimulatedReplica::close);
+    replicas.clear();
+  }
+
+  boolean isStopped() {
+    return isStopped;
+  }
+
+  /** Returns the number of the leader's uncommitted entries. */
+  int getProposalCount() {
+    return requireNonNull(current).proposals.size();
   }
 
   @Nullable String findLeaderName() {
@@ -209,6 +228,9 @@ final class SimulatedGroup {
     @Override
     public void propose(byte[] entry) {
       proposals.add(entry);
+      if (equals(current)) {
+        proposalListener.accept(entry);
+      }
       awaitQuorum(
           commitDelayNanos + drawRoundTripNanos(),
           () -> {
@@ -230,10 +252,12 @@ final class SimulatedGroup {
 
     @Override
     public long getMajorityTimeMillis() {
-      return replicas.values().stream()
-          .mapToLong(replica -> replica.process.getTimeMillis())
-          .sorted()
-          .toArray()[(replicas.size() - 1) / 2];
+      return isStopped
+          ? 0
+          : replicas.values().stream()
+              .mapToLong(replica -> replica.process.getTimeMillis())
+              .sorted()
+              .toArray()[(replicas.size() - 1) / 2];
     }
 
     @Override

@@ -24,6 +24,7 @@ final class SimulatedReplica {
   private DiskImage written;
   private DiskImage flushed;
   private int appliedCount;
+  private boolean isClosed;
 
   record DiskImage(MemoryStorage storage, int appliedCount) {
     static final DiskImage EMPTY = new DiskImage(new MemoryStorage(), 0);
@@ -45,6 +46,12 @@ final class SimulatedReplica {
     host.restoreState(disk.storage().openView(process::countStorageRead));
   }
 
+  /** The replica takes no further entry. A paused process ends its term when it resumes. */
+  void close() {
+    isClosed = true;
+    host.getLoop().execute(host::stopLeading);
+  }
+
   DiskImage getFlushedImage() {
     return flushed;
   }
@@ -54,7 +61,7 @@ final class SimulatedReplica {
   }
 
   void applyEntries(int entryCount) {
-    while (appliedCount < entryCount) {
+    while (!isClosed && appliedCount < entryCount) {
       host.apply(committedEntries.get(appliedCount++));
       if (latestCheckpoint != null
           && random.nextInt(8) == 0
@@ -82,6 +89,12 @@ final class SimulatedReplica {
           callback.accept(written.storage().openView());
         });
     host.getLoop()
-        .schedule(random.nextLong(300 * Scheduler.MILLISECOND), () -> pendingWrites.remove().run());
+        .schedule(
+            random.nextLong(300 * Scheduler.MILLISECOND),
+            () -> {
+              if (!isClosed) {
+                pendingWrites.remove().run();
+              }
+            });
   }
 }

@@ -39,6 +39,16 @@ public final class Simulation {
   private final FaultInjector faults;
   private final Workload workload;
   private final List<SimulatedWatcher> watchers;
+  private final @Nullable SimulatedMoves moves;
+
+  /** The kinds of cluster. One seed gives each an execution of its own. */
+  public enum Layout {
+    DEFAULT,
+    /** Gateways, and so many workers that each serves a few shards. */
+    CELLS,
+    /** Shards are added and removed, and ranges move, all the time. Every fourth seed has cells. */
+    MOVES
+  }
 
   /**
    * The outcome of one seed.
@@ -59,8 +69,9 @@ public final class Simulation {
       SimulatedWorld world,
       List<HistoryEvent> history,
       boolean checksState,
-      boolean hasCells) {
+      Layout layout) {
     this.history = history;
+    boolean hasCells = layout == Layout.CELLS || (layout == Layout.MOVES && seed % 4 == 0);
     SplittableRandom random = new SplittableRandom(seed);
     ExecutorLimits limits = ExecutorLimits.DEFAULT.withIdleTimeout(50L << random.nextInt(10));
     int shardCount = random.nextBoolean() && !hasCells ? 1 : random.nextInt(2, 6);
@@ -102,6 +113,7 @@ public final class Simulation {
         Watcher.listWatchers(workload.listCounterIds().subList(0, 2)).stream()
             .map(watcher -> new SimulatedWatcher(cluster, history, watcher, random.split()))
             .toList();
+    moves = layout == Layout.MOVES ? new SimulatedMoves(cluster, random.nextLong()) : null;
     history.add(HistoryEvent.Header.of(seed, 10, true, !faults.changesClocks()));
   }
 
@@ -112,24 +124,22 @@ public final class Simulation {
   }
 
   public static Result runSeed(long seed, SimulatedWorld world) {
-    return runSeed(seed, world, /* checksState= */ true);
+    return runSeed(seed, world, Layout.DEFAULT);
   }
 
-  /** As {@link #runSeed}, with gateways and with so many workers that each serves a few shards. */
-  public static Result runSeedWithCells(long seed, SimulatedWorld world) {
-    return runSeed(seed, world, /* checksState= */ true, /* hasCells= */ true);
+  public static Result runSeed(long seed, SimulatedWorld world, Layout layout) {
+    return runSeed(seed, world, /* checksState= */ true, layout);
   }
 
   /** Without {@code checksState}, the trace is the same and only the history is checked. */
   static Result runSeed(long seed, SimulatedWorld world, boolean checksState) {
-    return runSeed(seed, world, checksState, /* hasCells= */ false);
+    return runSeed(seed, world, checksState, Layout.DEFAULT);
   }
 
-  private static Result runSeed(
-      long seed, SimulatedWorld world, boolean checksState, boolean hasCells) {
+  static Result runSeed(long seed, SimulatedWorld world, boolean checksState, Layout layout) {
     List<HistoryEvent> history = new ArrayList<>();
     try {
-      Simulation simulation = new Simulation(seed, world, history, checksState, hasCells);
+      Simulation simulation = new Simulation(seed, world, history, checksState, layout);
       simulation.runLivenessPhase(simulation.runSafetyPhase());
       CheckReport report = CheckReport.check(new History(history));
       return new Result(
@@ -151,6 +161,15 @@ public final class Simulation {
     workload.listCounterIds().subList(0, 2).forEach(client::recordEvents);
     watchers.forEach(SimulatedWatcher::maintainWatch);
     faults.start();
+    if (moves != null) {
+      int stepsPerFault = 8 << cluster.random.nextInt(5);
+      faults.interruptMoveSteps(
+          (_, _) ->
+              cluster.random.nextInt(stepsPerFault) == 0
+                  ? cluster.pickRandom(List.of(MoveStepFaults.Fault.values()))
+                  : null);
+      moves.startRandomChanges();
+    }
     long startNanos = cluster.scheduler.getNanoTime();
     long endNanos = startNanos + cluster.random.nextInt(6, 16) * Scheduler.SECOND;
     long maxIntervalNanos = (30L << cluster.random.nextInt(3)) * Scheduler.MILLISECOND;
@@ -165,6 +184,10 @@ public final class Simulation {
       cluster.scheduler.runFor(cluster.random.nextLong(maxIntervalNanos));
     }
     faults.stop();
+    if (moves != null) {
+      // The lasting faults spare a majority only of the shards that exist when they begin.
+      moves.stopChanges();
+    }
     if (cluster.random.nextBoolean()) {
       runWithFaultyMinority();
     }
@@ -190,6 +213,9 @@ public final class Simulation {
     long startNanos = cluster.scheduler.getNanoTime();
     client.runOperations(
         Stream.generate(this::createOperation).limit(LIVENESS_OPERATION_COUNT).toList());
+    if (moves != null) {
+      moves.finishChanges();
+    }
     List<Operation> uncontendedCraft = workload.createUncontendedCraft();
     uncontendedCraft.forEach(operation -> client.runOperations(List.of(operation)));
     // Late ticks run at twice their rate, so catching up takes as long as the outage.
@@ -198,6 +224,9 @@ public final class Simulation {
     cluster.runFor(Duration.ofMillis(2 * Workload.MAX_TIMER_DELAY_MILLIS));
     cluster.waitUntilIdle();
     watchers.forEach(SimulatedWatcher::finishWatch);
+    if (moves != null) {
+      moves.checkCleanup();
+    }
     List<ShardResponse.ObjectSummary> quarantined =
         cluster.listObjects(ShardRequest.ObjectFilter.QUARANTINED);
     if (!quarantined.isEmpty()) {

@@ -254,8 +254,9 @@ class CellsTest {
   void findsReplicasThatNoConnectedStoreNodeHasAnnounced() {
     for (String name : cluster.storeNames.subList(0, 3)) {
       cluster
-          .servers
+          .stores
           .get(name)
+          .server
           .setReplicaLocations(new LinkMessage.ReplicaLocations(List.of(0), Map.of()));
     }
     cluster.runFor(Duration.ofSeconds(40));

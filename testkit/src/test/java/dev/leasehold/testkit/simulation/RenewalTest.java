@@ -194,7 +194,7 @@ class RenewalTest extends ScriptedClusterTestBase {
 
   private List<String> listReachedStores() {
     return cluster.storeNames.stream()
-        .filter(name -> !cluster.servers.get(name).listRecentPings().isEmpty())
+        .filter(name -> !cluster.stores.get(name).server.listRecentPings().isEmpty())
         .toList();
   }
 }

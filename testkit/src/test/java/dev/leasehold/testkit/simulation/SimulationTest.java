@@ -48,7 +48,7 @@ class SimulationTest {
   @ParameterizedTest
   @MethodSource("listSeedsWithCells")
   void keepsEveryPromiseWithCells(long seed) {
-    assertThat(Simulation.runSeedWithCells(seed, WORLD).failure())
+    assertThat(Simulation.runSeed(seed, WORLD, Simulation.Layout.CELLS).failure())
         .as("leasehold simulate --cells --seed %d", seed)
         .isNull();
   }

@@ -242,7 +242,7 @@ class TransactionTest extends SessionTestBase {
             .toList();
     ids.forEach(id -> callMethod(id, "open", "{}"));
     List<String> stores =
-        cluster.servers.keySet().stream()
+        cluster.storeNames.stream()
             .filter(name -> cluster.listHostedShards(name).equals(List.of(1)))
             .toList();
     var _ = submitCall(ids.get(1), "pay", "{'to':['" + ids.get(0) + "']}");

@@ -91,6 +91,11 @@ final class BacklogReader extends LeaderTerm.BufferedOutput {
     }
   }
 
+  /** A read that has begun finds only consumed messages. */
+  void cancelReads(int handle) {
+    waiting.removeIf(backlog -> backlog.handle == handle);
+  }
+
   @Override
   void flush() {
     while (runningJobCount < MAX_RUNNING_JOB_COUNT && !waiting.isEmpty()) {

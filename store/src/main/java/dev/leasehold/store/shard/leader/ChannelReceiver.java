@@ -2,6 +2,7 @@ package dev.leasehold.store.shard.leader;
 
 import dev.leasehold.protocol.codec.DecodingException;
 import dev.leasehold.protocol.shard.ChannelMessage;
+import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.store.shard.state.Command;
 import dev.leasehold.store.shard.state.MessageBatch;
 import dev.leasehold.store.shard.state.PreparedCommand;
@@ -46,7 +47,7 @@ final class ChannelReceiver {
     this.state = state;
     this.proposer = proposer;
     this.backpressure = backpressure;
-    channels = new Channel[term.getShardMap().getShardIdLimit()];
+    channels = new Channel[Frame.MAX_SHARD_COUNT];
     Arrays.setAll(channels, _ -> new Channel());
     term.scheduleRepeating(ACKNOWLEDGEMENT_INTERVAL_MILLIS, this::sendAcknowledgements);
   }

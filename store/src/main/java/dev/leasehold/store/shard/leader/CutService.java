@@ -15,6 +15,7 @@ import dev.leasehold.store.shard.state.MessageSearch;
 import dev.leasehold.store.shard.state.ObjectLogs;
 import dev.leasehold.store.shard.state.RuntimeRecordReader;
 import dev.leasehold.store.shard.state.ShardMetadata;
+import dev.leasehold.store.shard.state.ShardRouting;
 import dev.leasehold.store.shard.state.StorageKeys;
 import dev.leasehold.store.shard.state.StoredObject;
 import java.util.ArrayList;
@@ -203,7 +204,14 @@ final class CutService {
         view -> images.readPage(view, retained -> selectImages(retained, fromKey), callback));
   }
 
-  private static List<ObjectLogs.PartialImage> selectImages(StorageView view, byte[] fromKey) {
+  /** A cut may have foreign rows, and an earlier map than the shard has now. */
+  private ShardRouting readRouting(StorageView view) {
+    return new ShardRouting(
+        ShardMetadata.readFrom(view, term.getShardMap()).shardMap(), term.shardId);
+  }
+
+  private List<ObjectLogs.PartialImage> selectImages(StorageView view, byte[] fromKey) {
+    ShardRouting routing = readRouting(view);
     List<ObjectLogs.PartialImage> selected = new ArrayList<>();
     long[] byteCount = {0};
     view.scan(
@@ -211,7 +219,7 @@ final class CutService {
         StorageKeys.getEndKey(StorageKeys.HEADER),
         (_, value) -> {
           StoredObject.Row row = StoredObject.Row.CODEC.decode(value);
-          if (row.header().flags() != 0) {
+          if (row.header().flags() != 0 && routing.isLocal(row.header().objectId())) {
             selected.add(row.toPartialImage());
             byteCount[0] += value.length + row.logLength();
           }
@@ -226,7 +234,7 @@ final class CutService {
         request.cutId(),
         callback,
         view ->
-            RuntimeRecordReader.readPage(view, term.getShardMap(), request.afterKey(), PAGE_BYTES));
+            RuntimeRecordReader.readPage(view, readRouting(view), request.afterKey(), PAGE_BYTES));
   }
 
   void readSegmentWrites(

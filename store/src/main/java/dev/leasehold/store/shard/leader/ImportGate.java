@@ -15,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Withholds owners from the objects that must wait for an import. Their inputs stay queued.
@@ -31,6 +32,7 @@ final class ImportGate {
 
   private final Map<Long, ImportPhase> phases;
   private final Consumer<StoredObject> resumeObject;
+  private Predicate<StoredObject> otherGate = _ -> false;
   private final Map<Long, Long> renewalCounts = new HashMap<>();
   private Set<StoredObject> delayedObjects = new LinkedHashSet<>();
 
@@ -50,7 +52,7 @@ final class ImportGate {
    * have changed.
    */
   boolean delayObject(StoredObject object, boolean hasInput) {
-    if (object.hasAnyFlag(ObjectFlags.IMPORT_RESERVED)) {
+    if (otherGate.test(object) || object.hasAnyFlag(ObjectFlags.IMPORT_RESERVED)) {
       return true;
     }
     if (phases.isEmpty()) {
@@ -64,6 +66,11 @@ final class ImportGate {
       delayedObjects.add(object);
     }
     return isDelayed;
+  }
+
+  /** Makes {@link #delayObject} ask {@code gate} first. */
+  void setOtherGate(Predicate<StoredObject> gate) {
+    otherGate = gate;
   }
 
   /** Returns whether an unfinished import may still create {@code object}. */

@@ -11,6 +11,7 @@ import dev.leasehold.store.shard.state.ObjectKeys;
 import dev.leasehold.store.shard.state.ObjectLogs;
 import dev.leasehold.store.shard.state.ObjectTable;
 import dev.leasehold.store.shard.state.Registration;
+import dev.leasehold.store.shard.state.ShardRouting;
 import dev.leasehold.store.shard.state.StorageKeys;
 import dev.leasehold.store.shard.state.StoredObject;
 import java.util.ArrayDeque;
@@ -42,6 +43,7 @@ final class ObjectLister {
   private final List<StoredObject> selected = new ArrayList<>();
   private final List<StoredObject> excluded = new ArrayList<>();
   private final List<ShardResponse.ObjectSummary> summaries = new ArrayList<>();
+  private final ShardRouting routing;
   private int nextHandle;
 
   /** {@code storedHeader} is null for an object that was in memory. */
@@ -56,6 +58,7 @@ final class ObjectLister {
     this.objects = objects;
     this.request = request;
     this.callback = callback;
+    routing = term.getRouting();
   }
 
   void start() {
@@ -106,7 +109,8 @@ final class ObjectLister {
             boolean hasPrefix = header.objectId().startsWith(request.prefix());
             if (hasPrefix
                 && (header.flags() & ObjectFlags.EXISTS) != 0
-                && !excludedIds.contains(header.objectId())) {
+                && !excludedIds.contains(header.objectId())
+                && routing.isLocal(header.objectId())) {
               page.put(key, new Candidate(header.objectId(), header));
             }
             return hasPrefix && page.size() < limit;
@@ -115,6 +119,7 @@ final class ObjectLister {
     for (StoredObject object : selected) {
       byte[] key = StorageKeys.encodeObjectKey(StorageKeys.HEADER, object.id);
       if (object.id.startsWith(request.prefix())
+          && routing.isLocal(object.id)
           && Arrays.compareUnsigned(key, fromKey) >= 0
           && (page.size() < limit || Arrays.compareUnsigned(key, page.lastKey()) <= 0)) {
         page.put(key, new Candidate(object.id, null));

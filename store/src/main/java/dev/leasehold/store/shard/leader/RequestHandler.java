@@ -3,6 +3,7 @@ package dev.leasehold.store.shard.leader;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.shard.Frame;
+import dev.leasehold.protocol.shard.MoveStep;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.RuntimeRecord;
 import dev.leasehold.protocol.shard.ShardRequest;
@@ -39,6 +40,8 @@ final class RequestHandler {
   private final ImageReader images;
   private final Backpressure backpressure;
   private final ShardReports reports;
+  private final RangeMoves moves;
+  private final Redirects redirects;
   private final ClusterRouter router;
 
   RequestHandler(
@@ -54,7 +57,11 @@ final class RequestHandler {
       ImageReader images,
       Backpressure backpressure,
       ShardReports reports,
+      RangeMoves moves,
+      Redirects redirects,
       ClusterRouter router) {
+    this.moves = moves;
+    this.redirects = redirects;
     this.reports = reports;
     this.router = router;
     this.backpressure = backpressure;
@@ -71,6 +78,19 @@ final class RequestHandler {
   }
 
   void handleRequest(ShardRequest request, Consumer<ShardResponse> callback) {
+    dispatchRequest(
+        request,
+        response -> {
+          // During a hold, the object may be about to arrive or to stay.
+          if (!(response instanceof ShardResponse.WrongShard)
+              || state.moves.getHold() == null
+              || !redirects.tryDefer(() -> handleRequest(request, callback))) {
+            callback.accept(response);
+          }
+        });
+  }
+
+  private void dispatchRequest(ShardRequest request, Consumer<ShardResponse> callback) {
     switch (request) {
       case ShardRequest.GetStatus _ -> readState(this::getStatus, callback);
       case ShardRequest.ListWorkers _ -> callback.accept(reports.listWorkers());
@@ -80,21 +100,27 @@ final class RequestHandler {
       case ShardRequest.ReadObjects read ->
           readObjects(
               read.objectIds(),
+              callback,
               keys -> ObjectLister.readObjects(images, state.objects, keys, callback));
       case ShardRequest.ContinueLog read -> images.continueLog(read, callback);
       case ShardRequest.FindObjects find ->
           readObjects(
               find.objectIds(),
+              callback,
               keys -> callback.accept(ObjectLister.findObjects(state.objects, keys)));
       case ShardRequest.FindImportConflicts find ->
           readObjects(
               List.copyOf(find.originDigestsById().keySet()),
+              callback,
               keys ->
                   callback.accept(
                       ImportOrigins.findConflicts(state, keys, find.originDigestsById())));
       case ShardRequest.ListDeadLetters list ->
           readState(
-              () -> new ShardResponse.DeadLetterPage(state.deadLetters.listPage(list)), callback);
+              () ->
+                  new ShardResponse.DeadLetterPage(
+                      state.deadLetters.listPage(list, term.getRouting()::isLocal)),
+              callback);
       case ShardRequest.SetSettings set ->
           proposer.propose(new Command.SetSettings(set.settings()), callback);
       case ShardRequest.SetQuarantine set ->
@@ -149,14 +175,15 @@ final class RequestHandler {
           callback.accept(
               new ShardResponse.Failure(
                   ErrorCode.REFUSED, "Shard " + term.shardId + " is not being upgraded"));
-      case ShardRequest.SetShardMap _,
-          ShardRequest.MoveRange _,
-          ShardRequest.GetMoveStatus _,
-          ShardRequest.AbortMove _,
-          ShardRequest.SuspendMove _,
-          ShardRequest.MeasureHashLoad _ ->
-          callback.accept(
-              new ShardResponse.Failure(ErrorCode.REFUSED, "Range moves are not implemented"));
+      case ShardRequest.SetShardMap set ->
+          moves.applyStep(new MoveStep.SetMap(set.shardMap()), callback);
+      case ShardRequest.MoveRange move -> moves.beginMove(move, callback);
+      case ShardRequest.GetMoveStatus _ -> readState(moves::getStatus, callback);
+      case ShardRequest.AbortMove abort -> moves.abortMove(abort.moveId(), callback);
+      case ShardRequest.SuspendMove suspend -> moves.suspendMove(suspend, callback);
+      case ShardRequest.ApplyMoveStep apply -> moves.applyStep(apply.step(), callback);
+      case ShardRequest.PrepareSlice prepare -> moves.prepareSlice(prepare, callback);
+      case ShardRequest.MeasureHashLoad _ -> new HashLoadMeasurement(term, state).start(callback);
       case ShardRequest.ReleaseCut release -> callback.accept(cuts.releaseCut(release.cutId()));
     }
   }
@@ -194,10 +221,19 @@ final class RequestHandler {
   }
 
   /** As {@link #readState}, after another thread has read the headers. */
-  private void readObjects(List<String> objectIds, Consumer<ObjectKeys> reader) {
+  private void readObjects(
+      List<String> objectIds, Consumer<ShardResponse> callback, Consumer<ObjectKeys> reader) {
     term.runInBackground(
         () -> state.objects.prepareLoads(ObjectKeys.of(objectIds)),
-        keys -> proposer.confirmLeadership(() -> reader.accept(keys)));
+        keys ->
+            proposer.confirmLeadership(
+                () -> {
+                  if (objectIds.stream().allMatch(term.getRouting()::isLocal)) {
+                    reader.accept(keys);
+                  } else {
+                    callback.accept(new ShardResponse.WrongShard(term.getShardMap()));
+                  }
+                }));
   }
 
   private ShardResponse.Status getStatus() {
@@ -217,7 +253,7 @@ final class RequestHandler {
         registrations,
         state.getObjectCount(),
         placement.getUnownedCount(),
-        state.getOpenWorkCount(),
+        state.countOpenWork(term.getRouting()),
         calls.getQueuedInputCount(),
         state.getOutboxSize(),
         state.getSentMessageCount(),
@@ -228,6 +264,10 @@ final class RequestHandler {
   }
 
   private ShardResponse captureCut(ShardRequest.CaptureCut request) {
+    if (state.moves.getHold() != null) {
+      return new ShardResponse.Failure(
+          ErrorCode.UNAVAILABLE, "Shard " + term.shardId + " holds messages for a range move");
+    }
     return request.requiresSettledState() && !getStatus().isSettled()
         ? new ShardResponse.Failure(ErrorCode.REFUSED, "Shard " + term.shardId + " has open work")
         : cuts.captureCut(request);
@@ -242,11 +282,10 @@ final class RequestHandler {
   private void proposeForObjects(
       List<String> objectIds, Command command, Consumer<ShardResponse> callback) {
     for (String objectId : objectIds) {
-      if (!ObjectIds.isValid(objectId) || !term.getRouting().isLocal(objectId)) {
+      if (!ObjectIds.isValid(objectId)) {
         callback.accept(
             new ShardResponse.Failure(
-                ErrorCode.INVALID_REQUEST,
-                objectId + " is not an object ID of shard " + term.shardId));
+                ErrorCode.INVALID_REQUEST, objectId + " is not a valid object ID"));
         return;
       }
     }
@@ -257,6 +296,11 @@ final class RequestHandler {
 
   private void moveObject(
       ShardRequest.MoveObject move, int remainingPolls, Consumer<ShardResponse> callback) {
+    if (!term.getRouting().isLocal(move.objectId())) {
+      placement.setRequestedWorker(move.objectId(), null);
+      callback.accept(new ShardResponse.WrongShard(term.getShardMap()));
+      return;
+    }
     StoredObject object = state.objects.load(move.objectId());
     WorkerSession session = queues.findSession(object);
     WorkerSession destination = placement.findAvailableSession(move.workerName());

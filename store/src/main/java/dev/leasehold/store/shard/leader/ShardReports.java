@@ -1,6 +1,5 @@
 package dev.leasehold.store.shard.leader;
 
-import dev.leasehold.protocol.codec.DecodingException;
 import dev.leasehold.protocol.shard.ChannelMessage;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.protocol.shard.WorkerMessage;
@@ -67,7 +66,8 @@ final class ShardReports {
 
   void acceptReport(ChannelMessage.Report report) {
     if (!term.getShardMap().hasShard(report.sourceShardId())) {
-      throw new DecodingException("sourceShardId " + report.sourceShardId() + " does not exist");
+      // The source is being added or removed.
+      return;
     }
     receivedReports.put(
         report.sourceShardId(), new ReceivedReport(report.workerCount(), term.loop.getNanoTime()));

@@ -2,6 +2,7 @@ package dev.leasehold.store.shard.leader;
 
 import dev.leasehold.store.group.ReplicatedLog;
 import dev.leasehold.store.shard.state.ObjectKeys;
+import dev.leasehold.store.shard.state.ShardRouting;
 import dev.leasehold.store.shard.state.ShardState;
 import dev.leasehold.store.shard.state.StorageKeys;
 import dev.leasehold.store.shard.state.StoredObject;
@@ -43,6 +44,10 @@ final class TimerScanner {
    */
   private long nowMillis;
 
+  // A scan under an earlier map must not replace the result of a later one.
+  private long lastScanNumber;
+  private long storedScanNumber;
+
   private record DueTimer(long timeMillis, String objectId) {}
 
   TimerScanner(LeaderTerm term, ShardState state, ReplicatedLog log, Placement placement) {
@@ -57,12 +62,16 @@ final class TimerScanner {
 
   void addUnowned(StoredObject object) {
     if (object.getWakeTimeMillis() != 0
-        && object.getWakeTimeMillis() < nowMillis + HORIZON_MILLIS) {
+        && object.getWakeTimeMillis() < nowMillis + HORIZON_MILLIS
+        && term.getRouting().isLocal(object.id)) {
       timers.add(new DueTimer(object.getWakeTimeMillis(), object.id));
     }
   }
 
-  private void scanTimers() {
+  /** Call this also when the shard may grant further objects. */
+  void scanTimers() {
+    ShardRouting routing = term.getRouting();
+    long scanNumber = ++lastScanNumber;
     state.objects.getUnownedWithTimers().forEach(this::addUnowned);
     byte[] endKey =
         StorageKeys.encodeTimedKey(
@@ -75,14 +84,20 @@ final class TimerScanner {
               StorageKeys.getFirstKey(StorageKeys.TIMER),
               endKey,
               (key, _) -> {
-                found.add(
-                    new DueTimer(
-                        StorageKeys.decodeTimedKeyTime(key), StorageKeys.decodeTimedKeyId(key)));
+                String objectId = StorageKeys.decodeTimedKeyId(key);
+                if (routing.isLocal(objectId)) {
+                  found.add(new DueTimer(StorageKeys.decodeTimedKeyTime(key), objectId));
+                }
                 return found.size() < MAX_TIMERS_PER_SCAN;
               });
           return found;
         },
-        found -> storedTimers = found);
+        found -> {
+          if (scanNumber > storedScanNumber) {
+            storedScanNumber = scanNumber;
+            storedTimers = found;
+          }
+        });
   }
 
   private void activateDueObjects() {

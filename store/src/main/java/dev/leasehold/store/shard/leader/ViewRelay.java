@@ -9,6 +9,7 @@ import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.UnloggedOutput;
 import dev.leasehold.store.shard.state.MessageTable;
 import dev.leasehold.store.shard.state.ObjectKeys;
+import dev.leasehold.store.shard.state.ShardRouting;
 import dev.leasehold.store.shard.state.ShardState;
 import dev.leasehold.store.shard.state.StoredObject;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -67,6 +68,7 @@ final class ViewRelay {
   private final Proposer proposer;
   private final ObjectQueues queues;
   private final Placement placement;
+  private final Redirects redirects;
   private final Predicate<StoredObject> mayExist;
   private final Map<ClientLink, Gateway> gateways = new HashMap<>();
   private final Map<String, WatchedObject> objects = new HashMap<>();
@@ -85,7 +87,9 @@ final class ViewRelay {
       ObjectQueues queues,
       Placement placement,
       Predicate<StoredObject> mayExist,
+      Redirects redirects,
       long heapBytes) {
+    this.redirects = redirects;
     this.state = state;
     this.proposer = proposer;
     this.queues = queues;
@@ -121,6 +125,14 @@ final class ViewRelay {
 
   private void startWatch(Watch watch, ObjectKeys keys) {
     if (!watch.equals(watch.gateway.watches().get(watch.request.watchId()))) {
+      return;
+    }
+    ClientLink link = watch.gateway.link();
+    if (!redirects.checkOwnership(
+        link,
+        watch.request.objectId(),
+        () -> startWatch(watch, keys),
+        () -> removeWatch(link, watch.request.watchId()))) {
       return;
     }
     StoredObject stored = state.objects.load(keys, 0);
@@ -159,6 +171,18 @@ final class ViewRelay {
         objects.remove(object.objectId);
         queues.removeUnloggedInput(object);
       }
+    }
+  }
+
+  /** Ends the watches of objects that have left the shard, and redirects their gateways. */
+  void redirectForeignWatches(ShardRouting routing) {
+    for (Watch watch :
+        objects.values().stream()
+            .filter(object -> !routing.isLocal(object.objectId))
+            .flatMap(object -> object.watches.values().stream())
+            .toList()) {
+      removeWatch(watch.gateway.link(), watch.request.watchId());
+      redirects.redirectLink(watch.gateway.link());
     }
   }
 

@@ -6,6 +6,7 @@ import dev.leasehold.protocol.codec.Tag;
 import dev.leasehold.protocol.shard.CallIdPeriod;
 import dev.leasehold.protocol.shard.ChannelMessage;
 import dev.leasehold.protocol.shard.ImportPhase;
+import dev.leasehold.protocol.shard.MoveStep;
 import dev.leasehold.protocol.shard.Quarantine;
 import dev.leasehold.protocol.shard.RuntimeRecord;
 import dev.leasehold.protocol.shard.ShardRequest;
@@ -137,4 +138,7 @@ public sealed interface Command {
       return ShardRequest.CODEC.encode(new ShardRequest.ImportRuntimeRecords(records)).length;
     }
   }
+
+  @Tag(190)
+  record ApplyMoveStep(MoveStep step) implements Command {}
 }

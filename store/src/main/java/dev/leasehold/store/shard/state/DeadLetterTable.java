@@ -5,6 +5,7 @@ import dev.leasehold.protocol.shard.ShardResponse;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,7 @@ public final class DeadLetterTable {
 
   private final OverlayTable table;
 
+  @Nullable ChangeListener changeListener;
   private long byteCount;
   private long maxBytes;
 
@@ -93,12 +95,23 @@ public final class DeadLetterTable {
   }
 
   void delete(String objectId, long version) {
-    byte[] key = encodeKey(objectId, version);
-    byteCount -= getSize(key, table.get(key));
-    table.delete(key);
+    replaceRow(encodeKey(objectId, version), StorageKeys.EMPTY);
   }
 
-  public List<ShardResponse.DeadLetter> listPage(ShardRequest.ListDeadLetters request) {
+  /** Returns the letter with a storage key, or an empty array. */
+  public byte[] readRow(byte[] key) {
+    return table.get(key);
+  }
+
+  /** An empty {@code payload} deletes the letter. */
+  void replaceRow(byte[] key, byte[] payload) {
+    byteCount -= getSize(key, table.get(key));
+    addLetter(key, payload);
+  }
+
+  /** Lists the letters of the objects whose IDs match {@code filter}. */
+  public List<ShardResponse.DeadLetter> listPage(
+      ShardRequest.ListDeadLetters request, Predicate<String> filter) {
     List<ShardResponse.DeadLetter> page = new ArrayList<>();
     long[] pageBytes = {0};
     table.scan(
@@ -107,6 +120,9 @@ public final class DeadLetterTable {
         (key, value) -> {
           if (page.size() >= request.limit()) {
             return false;
+          }
+          if (!filter.test(StorageKeys.decodeNumberedKeyId(key))) {
+            return true;
           }
           page.add(
               new ShardResponse.DeadLetter(
@@ -122,6 +138,9 @@ public final class DeadLetterTable {
   private void addLetter(byte[] key, byte[] payload) {
     table.put(key, payload);
     byteCount += getSize(key, payload);
+    if (changeListener != null) {
+      changeListener.onDeadLetterChanged(key);
+    }
   }
 
   private static long getSize(byte[] key, byte[] payload) {

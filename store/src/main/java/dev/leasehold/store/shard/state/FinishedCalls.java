@@ -3,6 +3,8 @@ package dev.leasehold.store.shard.state;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -11,6 +13,9 @@ import java.util.stream.Stream;
  */
 final class FinishedCalls {
   private static final int SLOTS_PER_CALL = 2;
+
+  /** The calls whose latest change in this generation is their deletion. Usually there is none. */
+  final Set<StoredCallKey> deletedCalls = new HashSet<>();
 
   private final LongArrayList keyPositions;
 
@@ -32,6 +37,9 @@ final class FinishedCalls {
   }
 
   void addCall(Arena arena, StoredCallKey call, long digest, byte[] reply) {
+    if (!deletedCalls.isEmpty()) {
+      deletedCalls.remove(call);
+    }
     keyPositions.add(
         arena.append(
             Arena.NO_POSITION, arena.append(Arena.NO_POSITION, digest, reply), call.bytes));

@@ -235,6 +235,14 @@ public final class HeaderTable {
     setCold(handle, EVENT_COUNT, eventCount);
   }
 
+  /** Sets the event count, and forgets the retained events unless they end there. */
+  void resumeEventsAt(int handle, long eventCount) {
+    if (eventCount != getEventCount(handle)) {
+      setEventCount(handle, eventCount);
+      setCold(handle, LAST_EVENT, Arena.NO_POSITION);
+    }
+  }
+
   long getLastEvent(int handle) {
     return getCold(handle, LAST_EVENT);
   }

@@ -33,7 +33,7 @@ public final class Outbox {
 
   private final int targetShardId;
   private final OverlayTable table;
-  private final long maxRecentBytes;
+  long maxRecentBytes;
   private final TreeMap<Long, Entry> recent = new TreeMap<>();
   int fullChunkBytes = FULL_CHUNK_BYTES;
   private long nextSequence;
@@ -107,6 +107,16 @@ public final class Outbox {
     return nextSequence;
   }
 
+  /** Returns a number above those of the unacknowledged messages, or 0 if there is none. */
+  public long getPendingEndSequence() {
+    return getMessageCount() == 0 ? 0 : nextSequence;
+  }
+
+  /** Returns whether the target has acknowledged every message below {@code endSequence}. */
+  public boolean isAcknowledged(long endSequence) {
+    return trimmedSequence >= endSequence || getMessageCount() == 0;
+  }
+
   public long getSentCount() {
     return nextSequence - skippedCount;
   }
@@ -152,6 +162,21 @@ public final class Outbox {
     nextSequence += targetCount;
   }
 
+  /** Appends the sends of a chunk of another outbox, under new sequence numbers. */
+  void appendChunk(Entry entry, ShardObserver observer) {
+    byte[] sends = entry.chunk().sends();
+    int targetCount = (int) (entry.endSequence() - entry.chunk().firstSequence());
+    appendSend(
+        sends,
+        0,
+        sends.length,
+        targetCount,
+        (int) (entry.estimatedBytes() - estimateBytes(targetCount, 0)));
+    if (isChunkFull()) {
+      endChunk(observer);
+    }
+  }
+
   boolean isChunkFull() {
     return openSends.size() >= fullChunkBytes;
   }
@@ -175,12 +200,19 @@ public final class Outbox {
    * an earlier skip.
    */
   void skipSequences(long timeMillis, ShardObserver observer) {
-    endChunk(observer);
     long timeSequence = Math.min(timeMillis, MAX_TIME_MILLIS) * SEQUENCES_PER_MILLISECOND;
-    long count = Math.max(MIN_SKIPPED_COUNT, timeSequence - nextSequence);
-    nextSequence += count;
-    skippedCount += count;
-    untrimmedSkippedCount += count;
+    skipTo(Math.max(nextSequence + MIN_SKIPPED_COUNT, timeSequence), observer);
+  }
+
+  /** Gives no later message a number below {@code sequence}. */
+  void skipTo(long sequence, ShardObserver observer) {
+    long count = sequence - nextSequence;
+    if (count > 0) {
+      endChunk(observer);
+      nextSequence += count;
+      skippedCount += count;
+      untrimmedSkippedCount += count;
+    }
   }
 
   /** Removes the chunks that end at or before {@code endSequence}. */

@@ -3,7 +3,6 @@ package dev.leasehold.store.shard.state;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.ErrorCode;
-import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.shard.CallIdPeriod;
 import dev.leasehold.protocol.shard.ObjectFlags;
@@ -29,12 +28,13 @@ public final class RuntimeRecordReader {
 
   private RuntimeRecordReader() {}
 
+  /** Reads the records of the objects that {@code routing} keeps local. */
   public static ShardResponse.RuntimeRecordPage readPage(
-      StorageView view, ShardMap shardMap, byte[] afterKey, int pageBytes) {
+      StorageView view, ShardRouting routing, byte[] afterKey, int pageBytes) {
     RuntimeRecordReader reader = new RuntimeRecordReader();
     List<CallIdPeriod> expiredPeriods = List.of();
     if (afterKey.length == 0) {
-      CallTable.Row calls = ShardMetadata.readFrom(view, shardMap).calls();
+      CallTable.Row calls = ShardMetadata.readFrom(view, routing.shardMap()).calls();
       expiredPeriods = calls.listExpiredPeriods();
       calls
           .runningDigests()
@@ -49,6 +49,7 @@ public final class RuntimeRecordReader {
           reader.addEntry(key, value);
           return reader.scannedBytes < pageBytes;
         });
+    reader.records.removeIf(record -> !routing.isLocal(record.objectId()));
     return new ShardResponse.RuntimeRecordPage(reader.records, reader.lastKey, expiredPeriods);
   }
 

@@ -1,6 +1,7 @@
 package dev.leasehold.store.shard.state;
 
 import dev.leasehold.protocol.ShardMap;
+import dev.leasehold.protocol.codec.Added;
 import dev.leasehold.protocol.codec.ByteReader;
 import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.codec.Codec;
@@ -8,14 +9,13 @@ import dev.leasehold.protocol.shard.ImportPhase;
 import dev.leasehold.protocol.shard.WorldSettings;
 import dev.leasehold.store.group.StorageView;
 import dev.leasehold.store.group.StorageWriter;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a shard's state that every checkpoint writes whole. The lists are indexed by the
- * other shard's ID.
+ * other shard's ID, and may end early.
  */
 public record ShardMetadata(
     WorldSettings settings,
@@ -31,7 +31,8 @@ public record ShardMetadata(
     List<Long> receivedEnds,
     long localMessageCount,
     DeadLetterTable.@Nullable Row deadLetters,
-    ShardMap shardMap) {
+    ShardMap shardMap,
+    @Added MoveState.@Nullable Row moves) {
   /** Covers all of the shard's keys and values. */
   public static final int FORMAT_VERSION = 5;
 
@@ -49,11 +50,12 @@ public record ShardMetadata(
         0,
         Map.of(),
         new CallTable.Row(0, 0, Map.of()),
-        Collections.nCopies(shardMap.getShardIdLimit(), Outbox.Row.EMPTY),
-        Collections.nCopies(shardMap.getShardIdLimit(), 0L),
+        List.of(),
+        List.of(),
         0,
         null,
-        shardMap);
+        shardMap,
+        null);
   }
 
   /** {@code initialMap} is the map of a shard without data. */
@@ -88,7 +90,8 @@ public record ShardMetadata(
         receivedEnds,
         localMessageCount,
         deadLetters,
-        shardMap);
+        shardMap,
+        moves);
   }
 
   public byte[] encode() {

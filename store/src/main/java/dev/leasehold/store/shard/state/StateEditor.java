@@ -37,7 +37,10 @@ public final class StateEditor {
       }
       prepared =
           new PreparedCommand(
-              batch, prepared.records, builder.build(messages.sourceId, messages.batchNumber));
+              batch,
+              routing,
+              prepared.records,
+              builder.build(messages.sourceId, messages.batchNumber));
     }
     return state.lookUpObjects(prepared);
   }
@@ -71,7 +74,7 @@ public final class StateEditor {
 
   /** {@code shardMap} must have the same shards. */
   public void setShardMap(ShardMap shardMap) {
-    state.shardMap = shardMap;
+    state.setShardMap(shardMap);
   }
 
   /** Returns the finished call in a row with the prefix {@link StorageKeys#CALL}. */

@@ -29,7 +29,7 @@ public final class StorageKeys {
   public static final byte CALL = 'C';
 
   /** Object ID, version: the dead letter. */
-  static final byte DEAD_LETTER = 'D';
+  public static final byte DEAD_LETTER = 'D';
 
   /** Nothing, or a page number: {@link RecentMessagePages}. */
   static final byte RECENT_MESSAGES = 'J';
@@ -76,7 +76,7 @@ public final class StorageKeys {
     return ByteBuffer.allocate(1 + id.length).put(prefix).put(id).array();
   }
 
-  static String decodeObjectKey(byte[] key) {
+  public static String decodeObjectKey(byte[] key) {
     return new String(key, 1, key.length - 1, UTF_8);
   }
 
@@ -90,7 +90,7 @@ public final class StorageKeys {
         .array();
   }
 
-  static String decodeNumberedKeyId(byte[] key) {
+  public static String decodeNumberedKeyId(byte[] key) {
     return new String(key, 1, key.length - 2 - Long.BYTES, UTF_8);
   }
 

@@ -191,12 +191,24 @@ public final class StoredMessages {
     if (row == null || !row.target().equals(target)) {
       return false;
     }
+    removeRow(id, row);
+    return true;
+  }
+
+  /** Removes an unconsumed message that {@link #scanQueue} has found. */
+  void removeMessage(TurnInput.MessageId id) {
+    removeRow(
+        id,
+        requireNonNull(
+            MessageRow.Summary.decodeRow(storage.getView().get(MessageRow.encodeKey(id)))));
+  }
+
+  private void removeRow(TurnInput.MessageId id, MessageRow.Summary row) {
     deleteRow(id, row);
     count--;
-    if (getCounts(row.isRequest()).addTo(target, -1) == 1) {
-      getCounts(row.isRequest()).removeInt(target);
+    if (getCounts(row.isRequest()).addTo(row.target(), -1) == 1) {
+      getCounts(row.isRequest()).removeInt(row.target());
     }
-    return true;
   }
 
   /**

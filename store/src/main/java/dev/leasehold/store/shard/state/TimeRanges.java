@@ -1,6 +1,7 @@
 package dev.leasehold.store.shard.state;
 
 import dev.leasehold.protocol.CallIds;
+import dev.leasehold.protocol.shard.CallIdPeriod;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -19,6 +20,16 @@ public final class TimeRanges {
 
   void addRanges(List<Range> added) {
     added.forEach(range -> addRange(range.firstMillis(), range.lastMillis()));
+  }
+
+  void addPeriods(List<CallIdPeriod> periods) {
+    periods.forEach(period -> addRange(period.firstMillis(), period.lastMillis()));
+  }
+
+  List<CallIdPeriod> listPeriods() {
+    return ranges.stream()
+        .map(range -> new CallIdPeriod(range.firstMillis(), range.lastMillis()))
+        .toList();
   }
 
   void addRange(long firstMillis, long lastMillis) {

@@ -3,6 +3,7 @@ package dev.leasehold.store.shard.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.protocol.ShardMap;
+import dev.leasehold.store.shard.state.ShardRouting;
 import dev.leasehold.transport.netty.NettyEventLoop;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -16,7 +17,7 @@ class LeaderTermTest {
       LeaderTerm term =
           new LeaderTerm(
               0,
-              () -> ShardMap.createUniform(1, false),
+              () -> new ShardRouting(ShardMap.createUniform(1, false), 0),
               loop,
               Runnable::run,
               () -> outcome.complete("handover"));

@@ -31,9 +31,7 @@ class ObjectCaptureTest {
   void overlappingCheckpointsIgnoreTheEntriesBetweenTheirSteps(@TempDir Path directory)
       throws IOException {
     try (TestStorage storage = new TestStorage(directory)) {
-      state =
-          new ShardState(
-              storage.createView(), ShardMap.createUniform(ReplicaPair.SHARD_COUNT, false), 0);
+      state = new ShardState(storage.createView(), ShardMap.createUniform(1, false), 0);
       applyCommand(new Command.Register("worker"));
       ArrayDeque<Capture> captures = new ArrayDeque<>();
       int interleavedStepCount = 0;
@@ -58,9 +56,7 @@ class ObjectCaptureTest {
   @Test
   void cachedLogsEqualTheStoredOnes(@TempDir Path directory) throws IOException {
     try (TestStorage storage = new TestStorage(directory)) {
-      state =
-          new ShardState(
-              storage.createView(), ShardMap.createUniform(ReplicaPair.SHARD_COUNT, false), 0);
+      state = new ShardState(storage.createView(), ShardMap.createUniform(1, false), 0);
       applyCommand(new Command.Register("worker"));
       ArrayDeque<Checkpoint> written = new ArrayDeque<>();
       ArrayDeque<StorageView> views = new ArrayDeque<>();
@@ -109,9 +105,7 @@ class ObjectCaptureTest {
   private void completeCapture(TestStorage storage, Capture capture) throws IOException {
     storage.writeCheckpoint(capture.checkpoint());
     StorageView view = storage.createView();
-    assertThat(
-            StateDigest.computeParts(
-                new ShardState(view, ShardMap.createUniform(ReplicaPair.SHARD_COUNT, false), 0)))
+    assertThat(StateDigest.computeParts(new ShardState(view, ShardMap.createUniform(1, false), 0)))
         .isEqualTo(capture.expected());
     Map<String, Long> current = StateDigest.computeParts(state);
     capture.checkpoint().complete(view);

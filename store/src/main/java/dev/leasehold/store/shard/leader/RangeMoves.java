@@ -1,0 +1,208 @@
+package dev.leasehold.store.shard.leader;
+
+import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.shard.MoveStep;
+import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.protocol.shard.ShardResponse;
+import dev.leasehold.store.group.ReplicatedLog;
+import dev.leasehold.store.shard.state.Command;
+import dev.leasehold.store.shard.state.MoveState;
+import dev.leasehold.store.shard.state.PreparedCommand;
+import dev.leasehold.store.shard.state.ShardState;
+import dev.leasehold.store.shard.state.StoredObject;
+import dev.leasehold.transport.ClusterRouter;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the requests of range moves, as their source, their destination or any other shard. */
+final class RangeMoves {
+  /**
+   * The destination's executors load this many objects in about a tenth of a second. The limit is
+   * lower with a heap of under 64 MiB.
+   */
+  private static final int MAX_SLICE_OBJECT_COUNT = 2_000;
+
+  private static final int HEAP_BYTES_PER_SLICE_OBJECT = 32 << 10;
+
+  /** More objects without an owner mean that the executors are still loading the previous slice. */
+  private static final int MAX_UNOWNED_COUNT = 256;
+
+  private static final long POLL_INTERVAL_NANOS = 1_000_000;
+  private static final int MAX_POLL_COUNT = 500;
+
+  private final LeaderTerm term;
+  private final ShardState state;
+  private final Proposer proposer;
+  private final Placement placement;
+  private final AttachedSessions attached;
+  private final ForeignRowSweeper sweeper;
+  private final MoveContext context;
+
+  /** The latest move of this term. */
+  private @Nullable MoveSource source;
+
+  RangeMoves(
+      LeaderTerm term,
+      ShardState state,
+      ReplicatedLog log,
+      Proposer proposer,
+      ObjectQueues queues,
+      Placement placement,
+      Handoffs handoffs,
+      AttachedSessions attached,
+      ClusterRouter router,
+      long heapBytes) {
+    this.term = term;
+    this.state = state;
+    this.proposer = proposer;
+    this.placement = placement;
+    this.attached = attached;
+    sweeper = new ForeignRowSweeper(term, state, log, proposer);
+    context =
+        new MoveContext(
+            term,
+            state,
+            log,
+            queues,
+            handoffs,
+            new MoveStepSender(term, state, router, this::applyStep),
+            Math.clamp(heapBytes / HEAP_BYTES_PER_SLICE_OBJECT, 1, MAX_SLICE_OBJECT_COUNT));
+  }
+
+  /** Completes what earlier leaders have left open. */
+  void start() {
+    MoveStep.BeginMove move = state.moves.getOutgoing().move();
+    if (move != null) {
+      source = new MoveSource(context, move);
+      source.abort("the leader of shard %d has changed".formatted(term.shardId));
+    }
+    sweeper.startIfNeeded();
+  }
+
+  void close() {
+    if (source != null) {
+      source.close();
+    }
+  }
+
+  void onUnowned(StoredObject object) {
+    if (source != null) {
+      source.onUnowned(object);
+    }
+  }
+
+  void beginMove(ShardRequest.MoveRange request, Consumer<ShardResponse> callback) {
+    var move =
+        new MoveStep.BeginMove(
+            request.moveId(), request.range(), request.destinationShardId(), request.mapVersion());
+    applyStep(
+        move,
+        response -> {
+          if (move.equals(state.moves.getOutgoing().move()) && findSource(move.moveId()) == null) {
+            source = new MoveSource(context, move);
+            source.start();
+          }
+          callback.accept(response instanceof ShardResponse.Failure ? response : getStatus());
+        });
+  }
+
+  void abortMove(long moveId, Consumer<ShardResponse> callback) {
+    applyStep(
+        new MoveStep.RejectMove(moveId),
+        _ -> {
+          MoveSource aborted = findSource(moveId);
+          if (aborted != null) {
+            aborted.abort("it was aborted");
+          }
+          callback.accept(getStatus());
+        });
+  }
+
+  void suspendMove(ShardRequest.SuspendMove request, Consumer<ShardResponse> callback) {
+    // The barrier follows a proposal that begins the move, and proves that this node still leads.
+    proposer.propose(
+        new Command.Barrier(),
+        done -> {
+          MoveSource suspended = findSource(request.moveId());
+          if (suspended != null) {
+            suspended.setSuspended(request, () -> callback.accept(done));
+          } else if (request.moveId() == state.moves.getOutgoing().moveId()) {
+            callback.accept(done);
+          } else {
+            callback.accept(
+                new ShardResponse.Failure(
+                    ErrorCode.REFUSED,
+                    "moveId (%d) is not the latest move of shard %d"
+                        .formatted(request.moveId(), term.shardId)));
+          }
+        });
+  }
+
+  ShardResponse.MoveStatus getStatus() {
+    MoveState.Outgoing outgoing = state.moves.getOutgoing();
+    MoveSource latest = findSource(outgoing.moveId());
+    return latest != null
+        ? latest.createStatus(outgoing)
+        : new ShardResponse.MoveStatus(
+            outgoing.moveId(),
+            ShardResponse.MoveStage.ENDED,
+            state.getShardMap(),
+            outgoing.failure(),
+            0,
+            0);
+  }
+
+  void prepareSlice(ShardRequest.PrepareSlice request, Consumer<ShardResponse> callback) {
+    boolean canTakeObjects =
+        placement.getUnownedCount() <= MAX_UNOWNED_COUNT
+            && attached.listSessions().stream()
+                .anyMatch(session -> session.isAvailable() && session.hasCredit());
+    callback.accept(
+        canTakeObjects || request.objectIds().isEmpty()
+            ? new ShardResponse.Done()
+            : new ShardResponse.Failure(ErrorCode.UNAVAILABLE, "no worker can take more objects"));
+  }
+
+  void applyStep(MoveStep step, Consumer<ShardResponse> callback) {
+    var command = new Command.ApplyMoveStep(step);
+    Runnable propose = () -> proposeStep(state.prepareCommand(command, term.shardId), callback);
+    switch (step) {
+      case MoveStep.StorePage _ ->
+          term.runInBackground(
+              () -> state.prepareCommand(command, term.shardId),
+              prepared -> proposeStep(prepared, callback));
+      // The applier would postpone these steps, and each attempt would cost a log entry.
+      case MoveStep.EndHold end ->
+          runWhen(
+              () -> state.getReceivedEnd(end.sourceShardId()) >= end.endSequence(),
+              MAX_POLL_COUNT,
+              propose);
+      case MoveStep.BeginCopy _ ->
+          runWhen(() -> !state.moves.needsSweep(), MAX_POLL_COUNT, propose);
+      default -> propose.run();
+    }
+  }
+
+  private void proposeStep(PreparedCommand prepared, Consumer<ShardResponse> callback) {
+    proposer.propose(
+        prepared,
+        response -> {
+          sweeper.startIfNeeded();
+          callback.accept(response);
+        });
+  }
+
+  /** Runs {@code task} once {@code condition} holds, or after {@code pollCount} polls. */
+  private void runWhen(BooleanSupplier condition, int pollCount, Runnable task) {
+    if (pollCount == 0 || condition.getAsBoolean()) {
+      task.run();
+    } else {
+      term.schedule(POLL_INTERVAL_NANOS, () -> runWhen(condition, pollCount - 1, task));
+    }
+  }
+
+  private @Nullable MoveSource findSource(long moveId) {
+    return source != null && source.getMoveId() == moveId ? source : null;
+  }
+}

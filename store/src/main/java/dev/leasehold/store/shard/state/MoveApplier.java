@@ -1,0 +1,285 @@
+package dev.leasehold.store.shard.state;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.ShardMap;
+import dev.leasehold.protocol.shard.MoveStep;
+import dev.leasehold.protocol.shard.ShardResponse;
+import dev.leasehold.protocol.shard.WorldSettings;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Applies the {@link MoveStep}s that decide which shard owns a range, and where its messages go.
+ */
+final class MoveApplier {
+  private static final ShardResponse DONE = new ShardResponse.Done();
+
+  private final ShardState state;
+  private final MoveState moves;
+  private final ShardObserver observer;
+  private final LeaseApplier leases;
+  private final ForeignRowApplier rows;
+  private final MovedMessages messages;
+  private final Consumer<WorldSettings> settingsUpdater;
+
+  MoveApplier(
+      ShardState state,
+      LeaseApplier leases,
+      ShardObserver observer,
+      Consumer<WorldSettings> settingsUpdater) {
+    this.state = state;
+    this.leases = leases;
+    this.observer = observer;
+    this.settingsUpdater = settingsUpdater;
+    moves = state.moves;
+    rows = new ForeignRowApplier(state, observer);
+    messages = new MovedMessages(state, observer);
+  }
+
+  ShardResponse applyStep(MoveStep step, PreparedCommand prepared) {
+    ShardRouting routing = prepared.routing;
+    ShardResponse response =
+        switch (step) {
+          case MoveStep.SetMap set -> setMap(set.shardMap(), prepared);
+          case MoveStep.BeginMove move -> beginMove(move, routing);
+          case MoveStep.RejectMove reject -> rejectMove(reject.moveId());
+          case MoveStep.BeginCopy copy -> beginCopy(copy, routing);
+          case MoveStep.StorePage page -> rows.storePage(page, prepared);
+          case MoveStep.Hold hold -> beginHold(hold);
+          case MoveStep.Commit commit -> commitSlice(commit);
+          case MoveStep.EndHold end -> endHold(end, prepared);
+          case MoveStep.DropRows drop -> rows.dropRows(drop, prepared);
+          case MoveStep.EndMove end -> endMove(end);
+        };
+    if (!state.isCurrent(routing)) {
+      observer.onRoutingChanged(routing);
+    }
+    return response;
+  }
+
+  private ShardResponse beginMove(MoveStep.BeginMove move, ShardRouting routing) {
+    ShardMap shardMap = routing.shardMap();
+    if (move.moveId() == moves.outgoing.moveId() && move.moveId() > 0) {
+      return DONE;
+    }
+    if (move.moveId() <= Math.max(moves.outgoing.moveId(), moves.endedSlice.moveId())) {
+      return refuse("moveId (%d) is not above that of every earlier move".formatted(move.moveId()));
+    }
+    if (moves.outgoing.move() != null || moves.hold != null || !state.importPhases.isEmpty()) {
+      return refuse("another move or an import is open");
+    }
+    if (move.mapVersion() != shardMap.version()) {
+      return refuseMapVersion(move.mapVersion());
+    }
+    if (!shardMap.ownsRange(routing.localShardId(), move.range())) {
+      return refuse(
+          "shard %d does not own all of range %s".formatted(routing.localShardId(), move.range()));
+    }
+    if (!shardMap.hasShard(move.destinationShardId())
+        || move.destinationShardId() == routing.localShardId()) {
+      return refuse(
+          "destinationShardId (%d) is not another shard".formatted(move.destinationShardId()));
+    }
+    moves.outgoing = new MoveState.Outgoing(move.moveId(), move, null, null);
+    return DONE;
+  }
+
+  private ShardResponse rejectMove(long moveId) {
+    if (moveId > moves.outgoing.moveId() && moves.outgoing.move() == null) {
+      moves.outgoing = new MoveState.Outgoing(moveId, null, null, "it was aborted before it began");
+    }
+    return DONE;
+  }
+
+  private ShardResponse endMove(MoveStep.EndMove end) {
+    if (end.moveId() == moves.outgoing.moveId()) {
+      moves.outgoing = new MoveState.Outgoing(end.moveId(), null, null, end.failure());
+    }
+    return DONE;
+  }
+
+  private ShardResponse beginCopy(MoveStep.BeginCopy copy, ShardRouting routing) {
+    if (moves.staging != null && moves.staging.moveId() == copy.moveId()) {
+      return DONE;
+    }
+    if (copy.moveId() <= moves.endedSlice.moveId()
+        || (moves.staging != null && copy.moveId() < moves.staging.moveId())) {
+      return refuse("move %d has ended".formatted(copy.moveId()));
+    }
+    endStaging(routing.localShardId());
+    // An obsolete row would come back to life if the source has deleted it meanwhile.
+    if (moves.needsSweep()) {
+      return postpone("the rows of an earlier move are not deleted yet");
+    }
+    moves.staging = new MoveState.Staging(copy.moveId(), copy.range(), 0);
+    return DONE;
+  }
+
+  private ShardResponse beginHold(MoveStep.Hold hold) {
+    if (!hold.equals(moves.hold)) {
+      if (!hold.slice().isAfter(moves.endedSlice)) {
+        return refuse("slice %s has ended".formatted(hold.slice()));
+      }
+      if (moves.hold != null || !state.importPhases.isEmpty()) {
+        return refuse("another slice or an import is open");
+      }
+      if (hold.mapVersion() != state.shardMap.version()) {
+        return refuseMapVersion(hold.mapVersion());
+      }
+      moves.hold = hold;
+      moves.outgoing = moves.outgoing.withCommitted(null);
+    }
+    return new ShardResponse.Held(
+        state.outboxes[hold.sourceShardId()].getPendingEndSequence(),
+        state.getReceivedEnd(hold.destinationShardId()));
+  }
+
+  private ShardResponse commitSlice(MoveStep.Commit commit) {
+    MoveStep.Hold hold = moves.hold;
+    if (hold == null || !hold.slice().equals(commit.slice())) {
+      return refuse("slice %s is not held".formatted(commit.slice()));
+    }
+    // New settings change objects that have no owner, such as quarantined ones.
+    if (!commit.handover().settings().equals(state.settings)) {
+      return refuse("the settings have changed since the last page");
+    }
+    ShardMap shardMap = state.shardMap.reassignRange(hold.range(), hold.destinationShardId());
+    List<MovedMessages.Message> waiting = MovedMessages.listMessages(state, hold.range());
+    if (waiting == null) {
+      return refuse(MovedMessages.formatExcess(hold.range()));
+    }
+    messages.forwardMessages(waiting, shardMap);
+    commit.handover().runningCalls().forEach(state.calls::removeRunningCall);
+    long endSequence =
+        waiting.isEmpty() ? 0 : state.outboxes[hold.destinationShardId()].getNextSequence();
+    moves.outgoing =
+        moves.outgoing.withCommitted(new MoveState.CommittedSlice(commit.handover(), endSequence));
+    moves.hold = null;
+    moves.endedSlice = hold.slice();
+    state.setShardMap(shardMap);
+    return DONE;
+  }
+
+  private ShardResponse endHold(MoveStep.EndHold end, PreparedCommand prepared) {
+    MoveStep.Hold hold = moves.hold;
+    boolean endsHold =
+        hold != null
+            && hold.slice().moveId() == end.slice().moveId()
+            && !hold.slice().isAfter(end.slice());
+    boolean hasNewMap =
+        end.shardMap().version() > state.shardMap.version() && (hold == null || endsHold);
+    // The messages that the source has forwarded are older than the held ones, and than all later
+    // ones.
+    if (hasNewMap && state.getReceivedEnd(end.sourceShardId()) < end.endSequence()) {
+      return postpone("the messages of the slice have not arrived");
+    }
+    if (endsHold && !messages.releaseHeldMessages(end.shardMap(), prepared)) {
+      return postpone("more messages are held");
+    }
+    if (hasNewMap) {
+      if (end.handover() != null) {
+        acceptHandover(end.handover());
+      }
+      state.setShardMap(end.shardMap());
+    }
+    moves.hold = endsHold ? null : hold;
+    if (end.slice().isAfter(moves.endedSlice)) {
+      moves.endedSlice = end.slice();
+      if (end.slice().isEnd() && end.sourceShardId() == prepared.routing.localShardId()) {
+        moves.requestedSweep++;
+      }
+    }
+    if (moves.staging != null
+        && !MoveStep.SliceId.createEnd(moves.staging.moveId()).isAfter(end.slice())) {
+      endStaging(prepared.routing.localShardId());
+    }
+    return DONE;
+  }
+
+  private void acceptHandover(MoveStep.Handover handover) {
+    state.maxDeletedEpoch = Math.max(state.maxDeletedEpoch, handover.maxDeletedEpoch());
+    state.maxDeletedVersion = Math.max(state.maxDeletedVersion, handover.maxDeletedVersion());
+    state.calls.mergeExpiry(handover.callExpiry());
+    handover
+        .receivedEnds()
+        .forEach((shardId, end) -> state.outboxes[shardId].skipTo(end, observer));
+    for (MoveStep.RunningCall call : handover.runningCalls()) {
+      state.calls.startCall(new StoredCallKey(call.objectId(), call.key()), call.digest());
+    }
+    settingsUpdater.accept(handover.settings());
+    // After a data loss, the source has raised its offset without a new version.
+    state.settings =
+        state.settings.withEventNumberOffset(
+            Math.max(state.settings.eventNumberOffset(), handover.settings().eventNumberOffset()));
+  }
+
+  private void endStaging(int localShardId) {
+    if (moves.staging != null && !state.shardMap.ownsRange(localShardId, moves.staging.range())) {
+      moves.requestedSweep++;
+    }
+    moves.staging = null;
+  }
+
+  /** Only after a loss of log entries does {@code shardMap} change a range, or end a hold. */
+  private ShardResponse setMap(ShardMap shardMap, PreparedCommand prepared) {
+    ShardMap previous = state.shardMap;
+    if (shardMap.version() <= previous.version()) {
+      return DONE;
+    }
+    if (moves.outgoing.move() != null) {
+      return refuse("move %d is open".formatted(moves.outgoing.moveId()));
+    }
+    if (shardMap.usesPartitionKeys() != previous.usesPartitionKeys()) {
+      return refuse("usesPartitionKeys cannot change");
+    }
+    ShardRouting routing = new ShardRouting(shardMap, prepared.routing.localShardId());
+    if (routing.hasLostRangeSince(previous)) {
+      giveUpObjects(routing);
+    }
+    if (moves.hold != null && !messages.releaseHeldMessages(shardMap, prepared)) {
+      return postpone("more messages are held");
+    }
+    for (int shardId : previous.getShardIds()) {
+      if (!shardMap.hasShard(shardId)) {
+        // It had received them before its last slice was committed.
+        state.outboxes[shardId].endChunk(observer);
+        state.outboxes[shardId].trim(Long.MAX_VALUE);
+      }
+    }
+    moves.hold = null;
+    state.setShardMap(shardMap);
+    endStaging(routing.localShardId());
+    return DONE;
+  }
+
+  /** Ends the work on the objects that other shards own by {@code routing}. */
+  private void giveUpObjects(ShardRouting routing) {
+    Predicate<String> isForeign = objectId -> !routing.isLocal(objectId);
+    state.registrations.values().stream()
+        .flatMap(registration -> registration.objects.stream())
+        .filter(object -> isForeign.test(object.id))
+        .toList()
+        .forEach(leases::revokeLease);
+    state.calls.listRunningCalls(isForeign).forEach(state.calls::removeRunningCall);
+    messages.forwardMessages(
+        requireNonNull(MovedMessages.listMessages(state, isForeign, Long.MAX_VALUE)),
+        routing.shardMap());
+    moves.requestedSweep++;
+  }
+
+  private ShardResponse refuseMapVersion(long mapVersion) {
+    return refuse(
+        "mapVersion is %d; the shard has %d".formatted(mapVersion, state.shardMap.version()));
+  }
+
+  static ShardResponse refuse(String message) {
+    return new ShardResponse.Failure(ErrorCode.REFUSED, message);
+  }
+
+  private static ShardResponse postpone(String message) {
+    return new ShardResponse.Failure(ErrorCode.UNAVAILABLE, message);
+  }
+}
