@@ -247,6 +247,15 @@ public final class ExchangeAgent {
             || isReadyForDestruction(state, host));
   }
 
+  /** Returns false only if {@link #runPendingTurn} has nothing that must precede a step. */
+  public boolean mayHavePendingTurn() {
+    return state != null
+        && (state.isImportPending()
+            || state.isDestructionPending()
+            || state.peekReadyWaiter() != null
+            || state.peekHook() != null);
+  }
+
   /**
    * Returns whether {@link #runPendingTurn} has an {@code onGiven} or {@code onReceived} to run.
    */

@@ -73,7 +73,11 @@ final class ExchangeCompletion {
       ExchangeJson.formatLedgerEntries(exchange.getId(), moves, legs.transfers())
           .forEach(host::publishToLedger);
     }
-    settlements.forEach(participant::sendStep);
+    settlements.forEach(
+        (target, settlement) -> {
+          ExchangeMessage.Reserved vote = exchange.votes.get(target);
+          participant.sendStep(target, settlement, vote != null && vote.callResult() != null);
+        });
     cancelReservations(exchange, settlements.keySet());
     state.recordChange(new SetDecidedMoves(exchange.getSequence(), moves));
     awaitSettlement(exchange, settlements.size());

@@ -44,6 +44,14 @@ public interface ExchangeHost {
    */
   void sendStep(String target, byte[] step);
 
+  /**
+   * Like {@link #sendStep}, for the steps of a successful call. Their delay is the duration of a
+   * lock, so they may run at once if {@code target} is on this executor.
+   *
+   * @param isRequest whether the step begins the call
+   */
+  void sendCallStep(String target, byte[] step, boolean isRequest);
+
   /** Sends a message that {@link ExchangeAgent#deferUntilCreated} has kept. */
   void sendDeferredMessage(String target, byte[] payload);
 

@@ -67,7 +67,7 @@ final class Participant {
             state.recordChange(new ExchangeChange.BlockCallWaiters(request.id()));
           }
         }
-        sendReply(request.id(), createVote(request, success == null ? null : success.result()));
+        sendStep(request.id().initiator(), createVote(request, success == null ? null : success.result()), success != null);
       }
       case Impossible(Failure failure) ->
           sendReply(
@@ -168,7 +168,7 @@ final class Participant {
     if (lockedShare.destroysObject(objectId)) {
       destroyObject();
     }
-    sendReply(settlement.id(), new ExchangeMessage.Settled(settlement.id().sequence()));
+    sendStep(settlement.id().initiator(), new ExchangeMessage.Settled(settlement.id().sequence()), call != null);
   }
 
   /** A giver whose reservation a recovery has undone gives only what it still has. */
@@ -401,7 +401,17 @@ final class Participant {
   }
 
   void sendStep(String target, ExchangeMessage step) {
-    host.sendStep(target, ExchangeMessage.CODEC.encode(step));
+    sendStep(target, step, /* isOfCall= */ false);
+  }
+
+  /** See {@link ExchangeHost#sendCallStep}. */
+  void sendStep(String target, ExchangeMessage step, boolean isOfCall) {
+    byte[] encoded = ExchangeMessage.CODEC.encode(step);
+    if (isOfCall) {
+      host.sendCallStep(target, encoded, step instanceof ExchangeMessage.Reserve);
+    } else {
+      host.sendStep(target, encoded);
+    }
   }
 
   private void sendReply(ExchangeId id, ExchangeMessage reply) {

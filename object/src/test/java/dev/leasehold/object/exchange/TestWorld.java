@@ -177,6 +177,11 @@ final class TestWorld {
     }
 
     @Override
+    public void sendCallStep(String target, byte[] step, boolean isRequest) {
+      sendStep(target, step);
+    }
+
+    @Override
     public Legs runPlan(OperationId operationId) {
       Operation operation = getOperation(operationId);
       operation.latestLegs = operation.plan.get();

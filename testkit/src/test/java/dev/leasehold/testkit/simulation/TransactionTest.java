@@ -22,11 +22,27 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The {@code calls} of an exchange. {@code describe} gives points, gold, commits and notes. */
 class TransactionTest extends SessionTestBase {
+  private static final int SHARD_COUNT = 2;
   private static final String UNCHANGED = "[100,10,0]";
 
   TransactionTest() throws IOException {
     super(readScript());
+    openObjects();
+  }
+
+  private void openObjects() {
     List.of("box/a", "box/b", "box/guild").forEach(id -> callMethod(id, "open", "{}"));
+  }
+
+  /** Puts box/a and box/b in different shards, so that no step between them runs at once. */
+  private void separateObjects() {
+    cluster = new SimulatedCluster(1, world, new SimulatedCluster.Options(3, SHARD_COUNT, 1, 500_000, ExecutorLimits.DEFAULT));
+    assertThat(getShardId("box/a")).isNotEqualTo(getShardId("box/b"));
+    openObjects();
+  }
+
+  private static int getShardId(String objectId) {
+    return ShardMap.createUniform(SHARD_COUNT, false).getShardId(objectId);
   }
 
   private static String readScript() throws IOException {
@@ -128,6 +144,7 @@ class TransactionTest extends SessionTestBase {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void callChangesTheStateAsADirectCallDoes(boolean restartsAfterVote) {
+    separateObjects();
     for (int round = 1; round <= 40; round++) {
       String arguments = "{'seed':" + round + "}";
       assertThat(callMethod("box/guild", "mutate", arguments)).isEqualTo("null");
@@ -165,6 +182,7 @@ class TransactionTest extends SessionTestBase {
 
   @Test
   void migrationWaitsForAPreparedCall() throws IOException {
+    separateObjects();
     var reply = submitPlan("'calls':[{'object':'box/b','method':'add','args':{'amount':1}}]");
     runUntilVote();
     deployScript(readScript().replace("STATE_VERSION = 1", "STATE_VERSION = 2"));
@@ -175,21 +193,22 @@ class TransactionTest extends SessionTestBase {
 
   @Test
   void quarantinedObjectSettlesAPreparedCallAndRefusesTheNext() {
+    separateObjects();
     String calls = "'calls':[{'object':'box/b','method':'add','args':{'amount':1}}]";
     var reply = submitPlan(calls);
     runUntilVote();
     cluster.runFor(Duration.ofMillis(1));
-    cluster.sendRequest(
-        0, new ShardRequest.SetQuarantine("box/b", Quarantine.createManual("test")));
+    cluster.sendRequest(getShardId("box/b"), new ShardRequest.SetQuarantine("box/b", Quarantine.createManual("test")));
     assertThat(awaitOutcome(reply)).isEqualTo("[101]");
     assertThat(runPlan(calls)).contains("add on box/b failed", "quarantined");
 
-    cluster.sendRequest(0, new ShardRequest.SetQuarantine("box/b", null));
+    cluster.sendRequest(getShardId("box/b"), new ShardRequest.SetQuarantine("box/b", null));
     assertThat(callMethod("box/b", "describe", "{}")).isEqualTo("[101,10,0]");
   }
 
   @Test
   void contendedCallsQueueWithoutRetries() {
+    separateObjects();
     IntStream.range(0, 32).forEach(index -> callMethod("box/" + index, "open", "{}"));
     long turnCount = cluster.readWorkerCounter("leasehold.turns");
     var replies =
@@ -202,6 +221,32 @@ class TransactionTest extends SessionTestBase {
     assertThat(cluster.readWorkerCounter("leasehold.turns") - turnCount)
         .isLessThanOrEqualTo(32 * 7);
     assertThat(callMethod("box/b", "describe", "{}")).isEqualTo("[132,10,0]");
+  }
+
+  @Test
+  void transactionOnOneExecutorLogsNoMessage() {
+    cluster.runFor(Duration.ofMillis(100));
+    long messageCount = cluster.getLocalMessageCount();
+
+    assertThat(callMethod("box/a", "pay", "{'to':['box/b']}")).isEqualTo("null");
+
+    assertThat(cluster.getLocalMessageCount() - messageCount).isEqualTo(4);
+    restartWorker();
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(describeObjects()).containsExactly("[99,10,0]", "[101,10,0]", UNCHANGED);
+  }
+
+  @Test
+  void timerAndQueryRunWhileTransactionsContend() {
+    separateObjects();
+    IntStream.range(0, 50).forEach(index -> callMethod("box/" + index, "open", "{}"));
+    callMethod("box/b", "causeEffects", "{}");
+    var replies =
+        IntStream.range(0, 1000).mapToObj(index -> submitCall("box/" + index % 50, "pay", "{'to':['box/b']}")).toList();
+    cluster.runFor(Duration.ofMillis(100));
+
+    assertThat(callMethod("box/b", "describe", "{}")).contains("'timer'");
+    assertThat(replies).anyMatch(reply -> !reply.isDone());
   }
 
   @Test
@@ -228,7 +273,7 @@ class TransactionTest extends SessionTestBase {
         new SimulatedCluster(
             1,
             world,
-            new SimulatedCluster.Options(6, 2, 1, 500_000, ExecutorLimits.DEFAULT)
+            new SimulatedCluster.Options(6, SHARD_COUNT, 1, 500_000, ExecutorLimits.DEFAULT)
                 .withLayout(6, 1, 0, 3));
     List<String> ids =
         IntStream.range(0, 2)
@@ -236,7 +281,7 @@ class TransactionTest extends SessionTestBase {
                 shardId ->
                     IntStream.range(0, 100)
                         .mapToObj(index -> "box/" + index)
-                        .filter(id -> ShardMap.createUniform(2, false).getShardId(id) == shardId)
+                        .filter(id -> getShardId(id) == shardId)
                         .findFirst()
                         .orElseThrow())
             .toList();

@@ -74,6 +74,12 @@ final class ExchangeBridge implements ExchangeHost {
   }
 
   @Override
+  public void sendCallStep(String target, byte[] step, boolean isRequest) {
+    turn.sendToOne(
+        List.of(target), new ObjectMessage.ExchangeMessage(turn.getActivation().getReleaseNumber(), step), isRequest);
+  }
+
+  @Override
   public @Nullable Legs runPlan(OperationId operation) {
     PlanResult plan = handlers.runPlan(operation);
     if (plan.failure() != null) {
@@ -96,6 +102,7 @@ final class ExchangeBridge implements ExchangeHost {
     Activation activation = turn.getActivation();
     Chain chain = CHAIN_CODEC.decode(origin);
     chainBudget.countMessages(chain, 1);
+    AffinityTracker.countReceivedRequest(activation, caller);
     TypeBinding type = activation.getType();
     MethodBinding method = type == null ? null : type.findMethodOrQuery(call.method());
     Failure failure =

@@ -1,5 +1,6 @@
 package dev.leasehold.worker.executor;
 
+import dev.leasehold.object.exchange.ExchangeAgent;
 import dev.leasehold.protocol.shard.ObjectFlags;
 
 /**
@@ -44,6 +45,7 @@ final class LocalDelivery {
               && clock.getNanoTime() - startNanos < MAX_NANOS
               && sender.quarantine == null
               && canRunAtOnce(local.target())
+              && !mustFollowExchanges(local)
               && !group.hasLoggedMessageAfter(local.target())
               && MessageOrder.keepsOrder(
                   sender,
@@ -73,6 +75,18 @@ final class LocalDelivery {
         * (Long.MAX_VALUE / ObjectFlags.RECOVERING);
   }
 
+  /** Returns whether the target's exchanges could hold {@code local} back, or have earlier work. */
+  private boolean mustFollowExchanges(TurnGroup.LocalMessage local) {
+    Activation target = local.target();
+    ExchangeAgent exchanges = target.getLog().getExchanges();
+    if (!(local.message() instanceof ObjectMessage.ExchangeMessage)) {
+      return exchanges.hasOpenWork();
+    }
+    // A tick that is due after a lock precedes the next vote.
+    return exchanges.mayHavePendingTurn()
+        || (target.mailbox.isAfterLock() && turns.getScheduleDelayMillis(target) <= 0);
+  }
+
   /**
    * Returns whether a visit of {@code target} would go straight to its mailbox, and hold nothing.
    */
@@ -86,7 +100,6 @@ final class LocalDelivery {
         && !target.isDeactivationRequested()
         && !target.getScript().needsReplay()
         && target.getScript().findDeferredHandler() == 0
-        && !target.getLog().getExchanges().hasOpenWork()
         && !logLimit.needsCheck(target)
         && SessionHooks.findSessionToBegin(target) == null;
   }

@@ -134,8 +134,18 @@ final class Turn {
         || exchanges.hasUnsentCreation(targets.getFirst())) {
       message.writePayload(scratch, root);
       logMessage(isRequest ? exchanges.deferUntilCreated(targets, scratch) : targets);
-      return;
+    } else {
+      sendToOne(targets, message, isRequest);
     }
+  }
+
+  /**
+   * Sends to the only element of {@code targets}, by {@link LocalDelivery} if possible.
+   *
+   * @param isRequest whether the message counts toward a move to its target
+   */
+  void sendToOne(List<String> targets, ObjectMessage message, boolean isRequest) {
+    Activation sender = getActivation();
     Activation target = sender.registration.getActivations().findActivation(targets.getFirst());
     if (isRequest) {
       sender.registration.affinity.countSentRequest(sender, targets.getFirst(), target != null);
