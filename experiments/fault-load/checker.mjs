@@ -2,7 +2,7 @@
 import { isDeepStrictEqual } from "node:util";
 import { extendHash, isSavedOutcome } from "./workload.mjs";
 
-const AWAITING_KINDS = new Set(["call", "all", "race", "sleep", "query", "borrow", "pay", "create", "lock", "atomic"]);
+const AWAITING_KINDS = new Set(["call", "all", "race", "sleep", "query", "borrow", "pay", "create", "lock", "atomic", "transaction"]);
 const TRANSIENT_CODES = ["unavailable", "overloaded", "outcome_unknown"];
 
 /** Lists "objectId token" for each append that `program` saves, directly or through other objects. */
@@ -10,6 +10,7 @@ function listEffects(objectId, program) {
   if (program.refuses && !program.hasCleanup && !program.steps.some((step) => AWAITING_KINDS.has(step.kind))) return [];
   return program.steps.flatMap((step) => {
     if (step.kind === "atomic") return step.refuses ? [] : [`${objectId} ${step.token}`, ...listEffects(step.target, step.program)];
+    if (step.kind === "transaction") return step.refuses ? [] : [objectId, ...step.targets].map((id) => `${id} ${step.token}`);
     if (step.token) return [`${objectId} ${step.token}`];
     if (step.calls) return step.calls.flatMap((call) => listEffects(call.target, call.program));
     if (step.programs) return step.programs.flatMap((child) => listEffects(step.target, child));

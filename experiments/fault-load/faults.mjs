@@ -15,16 +15,26 @@ export async function deployRelease(cluster, record, stateVersion, worker) {
   Object.assign(deployment, { endMs: performance.now(), waitingCount: response.waitingMigrations?.count });
 }
 
-export async function runOperatorActions(cluster, workload, seed, endMs) {
+export async function runOperatorActions(cluster, workload, seed, endMs, resizesShards) {
   const { drawInteger, drawBoolean, drawElement } = createRandom(seed + 1_000_000);
   const repeatAction = async (meanIntervalMs, action) => {
     while (await sleep(Math.min(drawInteger(2 * meanIntervalMs), Math.max(0, endMs - Date.now()))).then(() => Date.now() < endMs)) await action(drawElement(cluster.endpoints)).catch(() => {});
   };
   let stateVersion = 1;
   let isDisabled = false;
+  /** Starts the next change of the shards, or sometimes cancels an addition. */
+  const resizeShards = async (worker) => {
+    const { resizing, finalShards } = await cluster.sendAdminRequest("shards/change", undefined, worker);
+    if (resizing && drawBoolean(0.95)) return;
+    const isRemoval = resizing || finalShards.length > 3 || (finalShards.length > 1 && drawBoolean(0.5));
+    const body = isRemoval ? { ids: [resizing ? finalShards.at(-1) : drawElement(finalShards)] } : { shardCount: finalShards.length + 1 + drawInteger(2) };
+    await cluster.sendAdminRequest(isRemoval ? "shards/remove" : "shards/add", body, worker);
+    workload.record.resizes.push({ ...body, time: new Date().toISOString() });
+  };
   await Promise.all([
     ...[0, 1].map(() => repeatAction(700, (worker) => cluster.sendAdminRequest("objects/move", { id: drawElement(workload.targets), worker: drawElement(cluster.workers).name }, worker).then(() => "ok", (error) => error.message.slice(14, 17)).then((outcome) => workload.record.moves.push(outcome)))),
     repeatAction(20_000, (worker) => deployRelease(cluster, workload.record, (stateVersion += drawBoolean(0.6) ? 1 : 0), worker)),
+    resizesShards && repeatAction(700, resizeShards),
     // No request calls item.createItem, so this only changes the settings version.
     repeatAction(3000, (worker) => cluster.sendAdminRequest("methods", { method: "item.createItem", disabled: (isDisabled = !isDisabled) }, worker)),
   ]);

@@ -7,7 +7,7 @@ import { deployRelease, injectFaults, runOperatorActions } from "./faults.mjs";
 import { Workload } from "./workload.mjs";
 
 const defaults = { seed: 1, seconds: 120, rate: 30, stores: 3, workers: 2, gateways: 0, shards: 2, executors: 1 };
-const { values } = parseArgs({ options: { ...Object.fromEntries([...Object.keys(defaults), "faults", "upgrade-from"].map((name) => [name, { type: "string" }])), ...Object.fromEntries(["control", "bursts", "keys", "large", "keep"].map((name) => [name, { type: "boolean" }])) } });
+const { values } = parseArgs({ options: { ...Object.fromEntries([...Object.keys(defaults), "faults", "upgrade-from"].map((name) => [name, { type: "string" }])), ...Object.fromEntries(["control", "bursts", "keys", "large", "resize", "keep"].map((name) => [name, { type: "boolean" }])) } });
 const { seed, seconds, rate, stores, workers, gateways, shards, executors } = Object.fromEntries(Object.entries(defaults).map(([name, value]) => [name, Number(values[name] ?? value)]));
 const cluster = new Cluster({ storeCount: stores, workerCount: workers, gatewayCount: gateways, shardCount: shards, executorCount: executors, hasProxies: true });
 cluster.launcher = values["upgrade-from"] ?? cluster.launcher;
@@ -38,9 +38,14 @@ try {
   await deployRelease(cluster, record, 1);
   await workload.startGeneration(0);
   const endMs = Date.now() + seconds * 1000;
-  await Promise.all([workload.runLoad(seconds, rate), ...(values.control ? [] : [injectFaults(cluster, workload, seed, endMs, values.faults?.split(",")), runOperatorActions(cluster, workload, seed, endMs)])]);
+  await Promise.all([workload.runLoad(seconds, rate), ...(values.control ? [] : [injectFaults(cluster, workload, seed, endMs, values.faults?.split(",")), runOperatorActions(cluster, workload, seed, endMs, values.resize)])]);
   cluster.proxies.forEach((proxy) => (proxy.delayMs = 0));
   await Promise.all(workload.pending);
+  if (values.resize) {
+    let change;
+    await waitUntil("the change of the shards ends", 90_000, () => cluster.sendAdminRequest("shards/change").then((body) => !(change = body).resizing, () => false)).catch((error) => record.runViolations.push(`M: ${error.message}: ${JSON.stringify(change)}`));
+    console.log(`${record.resizes.length} changes of the shards, map version ${(await cluster.sendAdminRequest("shards")).mapVersion}`);
+  }
   for (const id of workload.clocks) await cluster.callUntilSuccess(id, "setPeer", { peer: null });
   const waitUntilIdle = () => waitUntil("the cluster is idle", 90_000, () => cluster.sendAdminRequest("idle").then((body) => body.idle, () => false)).catch((error) => record.runViolations.push(`C30: ${error.message}`));
   // A timer can start further work, so the final read is repeated until no object has changed or has a timer.

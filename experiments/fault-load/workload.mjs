@@ -24,7 +24,7 @@ export const extendHash = (hash, token) => [...token].reduce((sum, character) =>
 export const isSavedOutcome = ({ status, body }) => status === 200 || (["refused", "script_error", "call_id_conflict"].includes(body.code) && !body.retrySafe);
 
 export class Workload {
-  record = { writes: [], reads: [], inspections: [], conflicts: [], subscriptions: [], deployments: [], faults: [], moves: [], watches: [], objectIds: [], finalObjects: {} };
+  record = { writes: [], reads: [], inspections: [], conflicts: [], subscriptions: [], deployments: [], faults: [], moves: [], resizes: [], watches: [], objectIds: [], finalObjects: {} };
   clocks = ["clock/a", "clock/b", "clock/c", "clock/d"];
   targets = [];
   items = [];
@@ -83,7 +83,7 @@ export class Workload {
     // The effects of these steps would be lost if the first turn were undone.
     const unrefusedWeight = program.refuses ? 0 : 1;
     for (let count = depth === 0 ? 0 : 1 + drawInteger(3); count > 0; count--) {
-      const kind = drawWeighted({ append: 2, send: 6, multicast: 1, call: 5, detach: unrefusedWeight, all: 1, race: unrefusedWeight, sleep: 0.7, timer: 1, query: 1, borrow: unrefusedWeight, pay: 0.7, create: 0.3, lock: 0.7, atomic: this.isUpgrade ? 0 : 2, pad: this.hasLargeStates ? 0.3 : 0.1, burst: this.hasBursts ? 0.04 : 0 });
+      const kind = drawWeighted({ append: 2, send: 6, multicast: 1, call: 5, detach: unrefusedWeight, all: 1, race: unrefusedWeight, sleep: 0.7, timer: 1, query: 1, borrow: unrefusedWeight, pay: 0.7, create: 0.3, lock: 0.7, atomic: this.isUpgrade ? 0 : 2, transaction: this.isUpgrade ? 0 : 2, pad: this.hasLargeStates ? 0.3 : 0.1, burst: this.hasBursts ? 0.04 : 0 });
       const target = drawElement(this.targets);
       if (kind === "append") program.steps.push({ kind, token: this.createId() });
       else if (kind === "pad") program.steps.push({ kind, count: drawElement(this.hasLargeStates ? [0, 150, 1000, 3000] : [0, 0, 0, 2, 150]) });
@@ -94,6 +94,7 @@ export class Workload {
       else if (kind === "sleep") program.steps.push({ kind, delayMs: drawElement([0, 5, 100, 1500]) });
       else if (kind === "timer") program.steps.push({ kind, delayMs: Math.max(0, Math.min(this.endMs - Date.now(), drawElement([0, 20, 1000, 8000, 70_000]))), program: this.generateProgram(self, depth - 1, false) });
       else if (kind === "atomic") program.steps.push({ kind, target, token: this.createId(), refuses: drawBoolean(0.4), program: this.generateProgram(target, 0, false) });
+      else if (kind === "transaction") program.steps.push({ kind, targets: [...new Set([target, drawElement(this.targets)])].filter((id) => id !== self), token: this.createId(), refuses: drawBoolean(0.2) });
       else if (kind === "query") program.steps.push({ kind, target });
       else if (kind === "lock") program.steps.push({ kind, target: drawElement(this.items) });
       else if (kind === "pay") target !== self && program.steps.push({ kind, target, token: this.createId() });

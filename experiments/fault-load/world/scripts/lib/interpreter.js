@@ -84,6 +84,16 @@ async function runProgram(ctx, program) {
         refuse("atomic");
       });
       await block.catch((error) => error.reason === "atomic" || reportViolation(ctx, `A: the block ${step.token} failed with ${error.message}`));
+    } else if (step.kind === "transaction") {
+      const transaction = ctx.exchange(() => ({
+        calls: step.targets.map((object) => ({ object, method: "appendInCall", args: { token: step.token } })),
+        commit(ids) {
+          appendToken(ctx, step.token);
+          if (`${ids}` !== `${step.targets}`) reportViolation(ctx, `T: the calls of ${step.token} returned ${ids}`);
+          if (step.refuses) refuse("transaction");
+        },
+      }));
+      await transaction.catch((error) => error.reason === "transaction" || reportViolation(ctx, `T: ${step.token} failed with ${error.message}`));
     } else if (step.kind === "create") {
       const creation = ctx.create(step.target, {}, step.holder ? { holder: step.holder } : {});
       for (const child of step.programs) ctx.send(step.target, "run", createEnvelope(ctx, [step.target], child));
@@ -132,6 +142,10 @@ export const definition = {
     fire(ctx, { program, dueMs }) {
       if (Date.now() < dueMs) reportViolation(ctx, `C21: timer ${program.id} fired early`);
       return runProgram(ctx, program);
+    },
+    appendInCall(ctx, { token }) {
+      appendToken(ctx, token);
+      return ctx.id;
     },
     async createItem(ctx, { item }) {
       await ctx.create(item, {}, { holder: ctx.id });

@@ -239,7 +239,9 @@ final class Initiator {
       return;
     }
     shares.forEach(
-        (target, share) -> participant.sendStep(target, createReserve(exchange, share, List.of()), Plans.findCall(share) != null));
+        (target, share) ->
+            participant.sendStep(
+                target, createReserve(exchange, share, List.of()), Plans.findCall(share) != null));
     int pendingCount = shares.size();
     if (ownShare != null
         && Plans.receivesExistingItem(ownShare, objectId)

@@ -67,7 +67,10 @@ final class Participant {
             state.recordChange(new ExchangeChange.BlockCallWaiters(request.id()));
           }
         }
-        sendStep(request.id().initiator(), createVote(request, success == null ? null : success.result()), success != null);
+        sendStep(
+            request.id().initiator(),
+            createVote(request, success == null ? null : success.result()),
+            success != null);
       }
       case Impossible(Failure failure) ->
           sendReply(
@@ -168,7 +171,10 @@ final class Participant {
     if (lockedShare.destroysObject(objectId)) {
       destroyObject();
     }
-    sendStep(settlement.id().initiator(), new ExchangeMessage.Settled(settlement.id().sequence()), call != null);
+    sendStep(
+        settlement.id().initiator(),
+        new ExchangeMessage.Settled(settlement.id().sequence()),
+        call != null);
   }
 
   /** A giver whose reservation a recovery has undone gives only what it still has. */

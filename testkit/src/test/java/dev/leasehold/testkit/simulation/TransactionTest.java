@@ -36,7 +36,11 @@ class TransactionTest extends SessionTestBase {
 
   /** Puts box/a and box/b in different shards, so that no step between them runs at once. */
   private void separateObjects() {
-    cluster = new SimulatedCluster(1, world, new SimulatedCluster.Options(3, SHARD_COUNT, 1, 500_000, ExecutorLimits.DEFAULT));
+    cluster =
+        new SimulatedCluster(
+            1,
+            world,
+            new SimulatedCluster.Options(3, SHARD_COUNT, 1, 500_000, ExecutorLimits.DEFAULT));
     assertThat(getShardId("box/a")).isNotEqualTo(getShardId("box/b"));
     openObjects();
   }
@@ -198,7 +202,9 @@ class TransactionTest extends SessionTestBase {
     var reply = submitPlan(calls);
     runUntilVote();
     cluster.runFor(Duration.ofMillis(1));
-    cluster.sendRequest(getShardId("box/b"), new ShardRequest.SetQuarantine("box/b", Quarantine.createManual("test")));
+    cluster.sendRequest(
+        getShardId("box/b"),
+        new ShardRequest.SetQuarantine("box/b", Quarantine.createManual("test")));
     assertThat(awaitOutcome(reply)).isEqualTo("[101]");
     assertThat(runPlan(calls)).contains("add on box/b failed", "quarantined");
 
@@ -242,7 +248,9 @@ class TransactionTest extends SessionTestBase {
     IntStream.range(0, 50).forEach(index -> callMethod("box/" + index, "open", "{}"));
     callMethod("box/b", "causeEffects", "{}");
     var replies =
-        IntStream.range(0, 1000).mapToObj(index -> submitCall("box/" + index % 50, "pay", "{'to':['box/b']}")).toList();
+        IntStream.range(0, 1000)
+            .mapToObj(index -> submitCall("box/" + index % 50, "pay", "{'to':['box/b']}"))
+            .toList();
     cluster.runFor(Duration.ofMillis(100));
 
     assertThat(callMethod("box/b", "describe", "{}")).contains("'timer'");

@@ -76,7 +76,9 @@ final class ExchangeBridge implements ExchangeHost {
   @Override
   public void sendCallStep(String target, byte[] step, boolean isRequest) {
     turn.sendToOne(
-        List.of(target), new ObjectMessage.ExchangeMessage(turn.getActivation().getReleaseNumber(), step), isRequest);
+        List.of(target),
+        new ObjectMessage.ExchangeMessage(turn.getActivation().getReleaseNumber(), step),
+        isRequest);
   }
 
   @Override
