@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  */
 public final class ArchiveWriter implements AutoCloseable {
   /** The uncompressed size of a response. */
-  public static final int DEFAULT_PAGE_BYTES = 2 << 20;
+  public static final int DEFAULT_PAGE_BYTES = 4 << 20;
 
   private final ArchiveFiles files;
   private final ArchiveStore store;

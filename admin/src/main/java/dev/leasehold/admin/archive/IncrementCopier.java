@@ -2,6 +2,7 @@ package dev.leasehold.admin.archive;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.leasehold.admin.concurrent.TaskGroup;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.store.shard.archive.ArchiveRows;
@@ -25,6 +26,7 @@ final class IncrementCopier {
   private long callExpiryMillis;
   private boolean hasCompared;
   private boolean isAwaitingResponse;
+  private boolean hasValidPrefix;
 
   /** The last row, which further segments may follow. */
   private @Nullable LayerEntry pending;
@@ -57,21 +59,30 @@ final class IncrementCopier {
    * comparison, which the next one need not repeat.
    */
   boolean hasValidPrefix() {
-    return hasCompared && isAwaitingResponse;
+    return hasValidPrefix;
   }
 
   void copyShard(int shardId) throws IOException, InterruptedException {
-    if (base.cutId() == 0 || !copyPages(shardId, null)) {
-      hasCompared = true;
-      try (LayerStack archived = new LayerStack(files, base.layers(), base.callExpiryMillis())) {
-        copyPages(shardId, archived);
+    // It writes each page while the next one is requested.
+    try (TaskGroup pageWriter = new TaskGroup(1)) {
+      if (base.cutId() == 0 || !copyPages(shardId, null, pageWriter)) {
+        hasCompared = true;
+        try (LayerStack archived = new LayerStack(files, base.layers(), base.callExpiryMillis())) {
+          copyPages(shardId, archived, pageWriter);
+        } catch (IOException error) {
+          boolean hasRequestFailed = isAwaitingResponse;
+          pageWriter.awaitTasks();
+          hasValidPrefix = hasRequestFailed;
+          throw error;
+        }
       }
+      pageWriter.awaitTasks();
     }
     writePending();
   }
 
   /** Returns false if the leader needs the fingerprints of {@code archived}, and that is null. */
-  private boolean copyPages(int shardId, @Nullable LayerStack archived)
+  private boolean copyPages(int shardId, @Nullable LayerStack archived, TaskGroup pageWriter)
       throws IOException, InterruptedException {
     long cutId = cut.getDescription().cut().id();
     KeyList fingerprints = new KeyList();
@@ -92,9 +103,12 @@ final class IncrementCopier {
         return false;
       }
       ShardResponse.ChangePage page = (ShardResponse.ChangePage) response;
-      for (ShardResponse.StorageEntry row : ArchiveRows.decodeRows(page.rows())) {
-        addRow(row);
-      }
+      pageWriter.submitTask(
+          () -> {
+            for (ShardResponse.StorageEntry row : ArchiveRows.decodeRows(page.rows())) {
+              addRow(row);
+            }
+          });
       if (page.isLast()) {
         callExpiryMillis = page.callExpiryMillis();
         return true;

@@ -8,9 +8,7 @@ import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.store.group.Checkpoint;
 import dev.leasehold.store.group.ReplicatedLog;
 import dev.leasehold.store.group.StorageView;
-import dev.leasehold.store.shard.archive.ChangeReader;
 import dev.leasehold.store.shard.archive.KeyJournal;
-import dev.leasehold.store.shard.archive.KeyList;
 import dev.leasehold.store.shard.state.MessageSearch;
 import dev.leasehold.store.shard.state.ObjectLogs;
 import dev.leasehold.store.shard.state.RuntimeRecordReader;
@@ -33,7 +31,6 @@ final class CutService {
   private static final long IDLE_TIMEOUT_NANOS = 300_000_000_000L;
   private static final long SWEEP_INTERVAL_MILLIS = 10_000;
   private static final int PAGE_BYTES = 1 << 20;
-  private static final int MAX_CHANGE_PAGE_BYTES = 4 << 20;
   private static final ShardResponse DONE = new ShardResponse.Done();
 
   private final LeaderTerm term;
@@ -48,9 +45,7 @@ final class CutService {
     boolean isCaptured;
     long lastUseNanos;
 
-    /** The keys that were written since the previous cut of an archive, and perhaps later ones. */
-    @Nullable KeyList changedKeys;
-
+    @Nullable ChangePages changes;
     final CompletableFuture<StorageView> view = new CompletableFuture<>();
   }
 
@@ -110,7 +105,7 @@ final class CutService {
           base == null ? null : journal.startInterval(base, cutId, term.loop.getNanoTime());
       view.thenAccept(
           written -> {
-            cut.changedKeys = interval == null ? null : interval.getKeys();
+            cut.changes = new ChangePages(term, interval == null ? null : interval.getKeys());
             cut.view.complete(written);
           });
     }
@@ -131,6 +126,9 @@ final class CutService {
   ShardResponse releaseCut(long cutId) {
     Cut cut = cuts.remove(cutId);
     if (cut != null) {
+      if (cut.changes != null) {
+        cut.changes.close();
+      }
       cut.view.thenAccept(StorageView::close);
     }
     updateHold();
@@ -169,29 +167,9 @@ final class CutService {
     useView(
         request.cutId(),
         callback,
-        view -> {
-          KeyList changedKeys = requireNonNull(cuts.get(request.cutId())).changedKeys;
-          term.readInBackground(
-              view, retained -> readChangePage(retained, request, changedKeys), callback);
-        });
-  }
-
-  private ShardResponse readChangePage(
-      StorageView view, ShardRequest.ReadCutChanges request, @Nullable KeyList changedKeys) {
-    ChangeReader reader =
-        new ChangeReader(
-            view,
-            ShardMetadata.readFrom(view, term.getShardMap()),
-            term.shardId,
-            request.afterKey(),
-            Math.clamp(request.pageBytes(), 1, MAX_CHANGE_PAGE_BYTES));
-    ShardRequest.ArchivedKeys archivedKeys = request.archivedKeys();
-    if (archivedKeys != null) {
-      return reader.readDifferingRows(archivedKeys);
-    }
-    return changedKeys == null
-        ? new ShardResponse.UnknownBase()
-        : reader.readChangedRows(changedKeys);
+        view ->
+            requireNonNull(requireNonNull(cuts.get(request.cutId())).changes)
+                .readPage(view, request, callback));
   }
 
   void readObjects(ShardRequest.ReadCutObjects request, Consumer<ShardResponse> callback) {
