@@ -1,5 +1,6 @@
 package dev.leasehold.store.node;
 
+import dev.leasehold.transport.machine.StallMeter;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.google.protobuf.Message;
 import dev.leasehold.protocol.shard.Frame;
@@ -71,6 +72,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
   private final LocalGroups groups;
   private final Map<Integer, ReplicaSupervisor> supervisors;
 
+  private final StallMeter stallMeter = StallMeter.startMeter();
   private final LeaderStability leaderStability = new LeaderStability();
   private Reachability reachability = Reachability.NONE;
   private volatile List<StoreMember> placedMembers = List.of();
@@ -254,7 +256,8 @@ public final class NodeCoordinator implements PeerTransport.Handler {
         incarnations.listIncarnations(transport::findStatus),
         directory.getDirectoryId(),
         transport.listRoundTrips(),
-        groups.getAppliedCatalog());
+        groups.getAppliedCatalog(),
+ stallMeter.getStallPermille());
   }
 
   @Override
@@ -531,6 +534,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
 
   /** Ends maintenance and closes all replicas. Must not run on a loop. */
   public void stop() throws IOException {
+    stallMeter.close();
     CompletableFuture.runAsync(() -> isStopped = true, loop).join();
     isReady = false;
     membershipWriter.awaitWrite();

@@ -28,6 +28,7 @@ public sealed interface PeerMessage {
    * @param incarnations the latest process of each node, including the sender
    * @param directoryId see {@link ReplicaId}; final once {@code hasJoined} is true
    * @param catalog the one that the sender has saved, to which its {@code replicas} belong
+   * @param stallPermille the share of recent time in which the sender waited for a processor
    */
   @Tag(0)
   record NodeStatus(
@@ -48,7 +49,8 @@ public sealed interface PeerMessage {
       List<Incarnation> incarnations,
       long directoryId,
       List<RoundTrip> roundTrips,
-      ShardCatalog catalog)
+      ShardCatalog catalog,
+ int stallPermille)
       implements PeerMessage {
     /** Creates a status of a node's first incarnation that says nothing about the disk. */
     public NodeStatus(
@@ -81,7 +83,7 @@ public sealed interface PeerMessage {
           List.of(),
           0,
           List.of(),
-          ShardCatalog.createInitial(shardMap));
+          ShardCatalog.createInitial(shardMap), 0);
     }
 
     public ReplicaId getReplicaId() {

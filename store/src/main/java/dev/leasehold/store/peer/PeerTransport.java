@@ -183,7 +183,8 @@ public final class PeerTransport {
             entry ->
                 new RoundTrip(
                     entry.getKey().peerName(),
-                    entry.getValue().roundTrips.getUpperQuartileMicros()))
+                    entry.getValue().roundTrips.getBaseMicros(),
+ entry.getValue().roundTrips.countLosses()))
         .toList();
   }
 

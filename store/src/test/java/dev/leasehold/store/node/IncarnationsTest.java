@@ -37,7 +37,7 @@ class IncarnationsTest {
             List.of(predecessor),
             0,
             List.of(),
-            ShardCatalog.createInitial(ShardMap.createUniform(1, true))),
+            ShardCatalog.createInitial(ShardMap.createUniform(1, true)), 0),
         nowNanos);
     incarnations.claimName(
         nowNanos,

@@ -1,5 +1,6 @@
 package dev.leasehold.transport.machine;
 
+import java.util.Arrays;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
@@ -21,8 +22,10 @@ import java.util.regex.Pattern;
  */
 public final class MachineMetrics implements MultiCollector {
   /** The order of the fields in the first line of /proc/stat. */
-  private static final List<String> CPU_MODES =
+  static final List<String> CPU_MODES =
       List.of("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal");
+
+  static final List<String> IDLE_MODES = List.of("idle", "iowait");
 
   private static final double CLOCK_TICKS_PER_SECOND = 100;
   private static final double SECTOR_BYTES = 512;
@@ -75,11 +78,11 @@ public final class MachineMetrics implements MultiCollector {
         GaugeSnapshot.builder().name("leasehold_machine_cores").help("Processors of the machine");
     List<String> lines = readText("proc/stat").lines().toList();
     if (!lines.isEmpty()) {
-      String[] fields = splitFields(lines.getFirst());
+      long[] ticks = parseProcessorTicks(lines.getFirst());
       for (int index = 0; index < CPU_MODES.size(); index++) {
         addPoint(
             cpu,
-            Double.parseDouble(fields[index + 1]) / CLOCK_TICKS_PER_SECOND,
+            ticks[index] / CLOCK_TICKS_PER_SECOND,
             "mode",
             CPU_MODES.get(index));
       }
@@ -89,6 +92,15 @@ public final class MachineMetrics implements MultiCollector {
               .build());
     }
     snapshots.metricSnapshot(cpu.build()).metricSnapshot(cores.build());
+  }
+
+  /** Returns the clock ticks in each of {@link #CPU_MODES}, or none on a system without /proc. */
+  static long[] readProcessorTicks(Path root) {
+    return readText(root, "proc/stat").lines().findFirst().map(MachineMetrics::parseProcessorTicks).orElse(new long[0]);
+  }
+
+  private static long[] parseProcessorTicks(String line) {
+    return Arrays.stream(splitFields(line)).skip(1).limit(CPU_MODES.size()).mapToLong(Long::parseLong).toArray();
   }
 
   private void collectThreads(MetricSnapshots.Builder snapshots) {
@@ -172,6 +184,10 @@ public final class MachineMetrics implements MultiCollector {
 
   /** Returns "" if the file does not exist, as after its thread has ended. */
   private String readText(String path) {
+    return readText(root, path);
+  }
+
+  private static String readText(Path root, String path) {
     try {
       return Files.readString(root.resolve(path), StandardCharsets.ISO_8859_1);
     } catch (IOException _) {
