@@ -2,6 +2,7 @@ package dev.leasehold.benchmark;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.leasehold.transport.machine.Throttle;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.admin.cluster.LocalCluster;
 import dev.leasehold.benchmark.access.TargetCluster;

@@ -1,5 +1,12 @@
 package dev.leasehold.testkit.chaos;
 
+import dev.leasehold.transport.machine.Polling;
+import java.util.function.Supplier;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Arrays;
+import java.time.Duration;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -31,6 +38,8 @@ public final class PartitionProxy implements AutoCloseable {
   private final Set<Direction> blockedDirections = new HashSet<>();
   private final Set<Direction> refusedDirections = new HashSet<>();
 
+  private final Map<String, Supplier<Duration>> delays = new ConcurrentHashMap<>();
+
   /** Returns the port through which {@code client} reaches {@code serverPort} on loopback. */
   public synchronized int getPort(String client, String server, int serverPort) {
     return listeners
@@ -54,6 +63,11 @@ public final class PartitionProxy implements AutoCloseable {
     closeSockets(refused::equals);
   }
 
+  /** Delays each read from or to {@code node}, and the bytes behind it, until {@link #unblockAll}. */
+  public void delayNode(String node, Supplier<Duration> drawDelay) {
+    delays.put(node, drawDelay);
+  }
+
   public synchronized void unblock(String sender, String receiver) {
     blockedDirections.remove(new Direction(sender, receiver));
     notifyAll();
@@ -62,6 +76,7 @@ public final class PartitionProxy implements AutoCloseable {
   public synchronized void unblockAll() {
     blockedDirections.clear();
     refusedDirections.clear();
+    delays.clear();
     notifyAll();
   }
 
@@ -135,19 +150,44 @@ public final class PartitionProxy implements AutoCloseable {
   private void copyBytes(Socket source, Socket destination, Direction direction) {
     byte[] buffer = new byte[64 * 1024];
     try {
-      while (true) {
-        int byteCount = readBytes(source, buffer);
-        waitUntilUnblocked(direction, source);
-        if (byteCount < 0) {
-          break;
+      // It starts its thread with the first delay, and then writes all later bytes, in order.
+      try (ExecutorService delayedWrites = Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory())) {
+        boolean isDelayed = false;
+        while (true) {
+          int byteCount = readBytes(source, buffer);
+          waitUntilUnblocked(direction, source);
+          if (byteCount < 0) {
+            break;
+          }
+          long delayNanos = drawDelayNanos(direction.sender()) + drawDelayNanos(direction.receiver());
+          isDelayed |= delayNanos > 0;
+          if (isDelayed) {
+            byte[] bytes = Arrays.copyOf(buffer, byteCount);
+            long dueNanos = System.nanoTime() + delayNanos;
+            delayedWrites.execute(() -> writeAtTime(destination, bytes, dueNanos));
+          } else {
+            destination.getOutputStream().write(buffer, 0, byteCount);
+          }
         }
-        destination.getOutputStream().write(buffer, 0, byteCount);
       }
       closeSocket(source);
       closeSocket(destination);
     } catch (IOException | InterruptedException _) {
       // The destination has closed. The thread of the opposite direction reports that to the
       // source, once that direction is unblocked.
+    }
+  }
+
+  private long drawDelayNanos(String node) {
+    return delays.getOrDefault(node, () -> Duration.ZERO).get().toNanos();
+  }
+
+  private static void writeAtTime(Socket destination, byte[] bytes, long dueNanos) {
+    Polling.sleepUntil(dueNanos);
+    try {
+      destination.getOutputStream().write(bytes);
+    } catch (IOException _) {
+      // As in copyBytes.
     }
   }
 

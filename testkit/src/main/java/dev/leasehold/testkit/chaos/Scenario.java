@@ -25,6 +25,8 @@ public enum Scenario {
   PARTIAL_PARTITION,
   DOUBLE_FAILURE,
   STORE_LOSS,
+  SLOW_WORKER,
+  SLOW_LEADER,
   OVERLOAD,
   COLD_START,
   LONG_STOP,
@@ -68,6 +70,8 @@ public enum Scenario {
         case PARTIAL_PARTITION -> PartitionScenarios.deployAcrossPartialPartitions(run);
         case DOUBLE_FAILURE -> StoreScenarios.failLeaderWithWorkers(run);
         case STORE_LOSS -> StoreScenarios.restartStoreAfterLoss(run);
+        case SLOW_WORKER -> SlowNodeScenarios.slowDownWorkers(run);
+        case SLOW_LEADER -> SlowNodeScenarios.slowDownLeaders(run);
         case OVERLOAD -> OverloadScenario.overloadWorkers(run);
         case FULL_RESTART -> RestartScenarios.restartAllNodes(run);
         case COLD_START -> RestartScenarios.startOneWorkerFirst(run);

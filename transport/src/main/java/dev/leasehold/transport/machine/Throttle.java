@@ -1,9 +1,8 @@
-package dev.leasehold.benchmark;
+package dev.leasehold.transport.machine;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import dev.leasehold.transport.machine.Polling;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
@@ -12,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Lets a process run for only a fifth of the time, by SIGSTOP and SIGCONT. */
-final class Throttle {
+public final class Throttle {
   private static final Duration RUNNING_TIME = Duration.ofMillis(20);
   private static final Duration STOPPED_TIME = Duration.ofMillis(80);
 
@@ -20,18 +19,18 @@ final class Throttle {
   private volatile boolean isEnding;
   private @Nullable CompletableFuture<?> loop;
 
-  Throttle(ProcessHandle process) {
+  public Throttle(ProcessHandle process) {
     this.process = process;
   }
 
-  void start() {
+  public void start() {
     loop =
         CompletableFuture.runAsync(
             this::sendSignals, task -> Thread.ofPlatform().daemon().start(task));
   }
 
   /** Returns once the process runs normally again. */
-  void stop() {
+  public void stop() {
     isEnding = true;
     requireNonNull(loop).join();
   }
