@@ -2,7 +2,6 @@ package dev.leasehold.benchmark;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.leasehold.transport.machine.Throttle;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.admin.cluster.LocalCluster;
 import dev.leasehold.benchmark.access.TargetCluster;
@@ -14,6 +13,7 @@ import dev.leasehold.benchmark.measure.ClusterSampler;
 import dev.leasehold.benchmark.measure.Quantity;
 import dev.leasehold.benchmark.workload.ObjectReader;
 import dev.leasehold.transport.machine.Polling;
+import dev.leasehold.transport.machine.Throttle;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;

@@ -297,7 +297,8 @@ class DuplicateNodeTest {
           List.of(new Incarnation(name, number, false)),
           HIGHEST_NUMBER,
           List.of(),
-          ShardCatalog.createInitial(ShardMap.createUniform(1, true)), 0);
+          ShardCatalog.createInitial(ShardMap.createUniform(1, true)),
+          0);
     }
 
     @Override

@@ -66,7 +66,7 @@ final class SyntheticRegistration {
 
       case WorkerMessage.SettingsChanged changed -> settingsVersion = changed.settings().version();
       // Objects stay with their first owner, and the limit on open calls replaces backpressure.
-      case WorkerMessage.Shed _, WorkerMessage.Throttle _ -> {}
+      case WorkerMessage.Throttle _ -> {}
       case WorkerMessage.Prepare _, WorkerMessage.ChannelOutage _ -> {}
       case WorkerMessage.LowDiskSpace _, WorkerMessage.TurnLimit _ -> {}
       default ->

@@ -45,8 +45,14 @@ public sealed interface WorkerMessage extends Message {
     }
   }
 
-  /** Names the executor of {@code peerId} as the destination, or any other if that is null. */
+  /**
+   * Names the peer that an object keeps calling, whose group and executor it should share. Its own
+   * ID means that it has no such peer, and null that its executor drains.
+   */
   record MoveRequest(String objectId, @Nullable String peerId) {}
+
+  /** An object's share of its executor's time, and its size if it is large, or else 0. */
+  record ObjectCost(String objectId, int loadPermille, long heapBytes) {}
 
   /** Why an executor prepares copies. */
   enum Purpose {
@@ -63,8 +69,7 @@ public sealed interface WorkerMessage extends Message {
   /**
    * One executor's part of a {@link Renew}.
    *
-   * @param loadPermille the share of recent time in which the executor was busy, plus that of a hot
-   *     object
+   * @param loadPermille the share of recent time in which the executor was busy
    */
   record ExecutorLoad(long registrationId, int loadPermille) {}
 
@@ -228,9 +233,36 @@ public sealed interface WorkerMessage extends Message {
   @Tag(23)
   record SettingsChanged(WorldSettings settings) implements WorkerMessage {}
 
-  /** Leader to executor: send {@link MoveRequests} for {@code objectCount} objects. */
-  @Tag(24)
-  record Shed(int objectCount) implements WorkerMessage {}
+  /**
+   * Executor to leader, twice a second.
+   *
+   * @param loadPermille the share of the time since the last report in which it was busy
+   * @param usedBytes the size of its worker's objects, without those known to be idle
+   * @param limitBytes the size from which large objects may not grow
+   */
+  @Tag(240)
+  record LoadReport(
+      int loadPermille, long usedBytes, long limitBytes, List<ObjectCost> costlyObjects)
+      implements WorkerMessage {}
+
+  /**
+   * A worker's lease loop to leader, on a link of the data connection: send {@link Probe}s here.
+   */
+  @Tag(241)
+  record OfferProbes(String workerName, @Nullable String zone) implements WorkerMessage {}
+
+  /** Leader to lease loop: answer at once. One probe is open at a time. */
+  @Tag(242)
+  record Probe() implements WorkerMessage {}
+
+  /**
+   * Answers a {@link Probe}.
+   *
+   * @param hasLease whether a lease of this shard is valid, or was within the least lease duration
+   * @param hasPaused whether a {@link Renew} has announced a pause since the previous reply
+   */
+  @Tag(243)
+  record ProbeReply(boolean hasLease, boolean hasPaused) implements WorkerMessage {}
 
   /** Executor to leader: the leader may move these objects. It refuses without an answer. */
   @Tag(70)

@@ -1,6 +1,5 @@
 package dev.leasehold.store.node;
 
-import dev.leasehold.transport.machine.StallMeter;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.google.protobuf.Message;
 import dev.leasehold.protocol.shard.Frame;
@@ -21,6 +20,7 @@ import dev.leasehold.store.replication.ReplicaContext;
 import dev.leasehold.store.replication.SnapshotCopyPacer;
 import dev.leasehold.store.storage.DiskSpace;
 import dev.leasehold.transport.Connection;
+import dev.leasehold.transport.machine.StallMeter;
 import dev.leasehold.transport.netty.NettyEventLoop;
 import dev.leasehold.transport.netty.NettyNetwork;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -257,7 +257,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
         directory.getDirectoryId(),
         transport.listRoundTrips(),
         groups.getAppliedCatalog(),
- stallMeter.getStallPermille());
+        stallMeter.getStallPermille());
   }
 
   @Override

@@ -50,7 +50,7 @@ public sealed interface PeerMessage {
       long directoryId,
       List<RoundTrip> roundTrips,
       ShardCatalog catalog,
- int stallPermille)
+      int stallPermille)
       implements PeerMessage {
     /** Creates a status of a node's first incarnation that says nothing about the disk. */
     public NodeStatus(
@@ -83,7 +83,8 @@ public sealed interface PeerMessage {
           List.of(),
           0,
           List.of(),
-          ShardCatalog.createInitial(shardMap), 0);
+          ShardCatalog.createInitial(shardMap),
+          0);
     }
 
     public ReplicaId getReplicaId() {

@@ -184,7 +184,7 @@ public final class PeerTransport {
                 new RoundTrip(
                     entry.getKey().peerName(),
                     entry.getValue().roundTrips.getBaseMicros(),
- entry.getValue().roundTrips.countLosses()))
+                    entry.getValue().roundTrips.countLosses()))
         .toList();
   }
 

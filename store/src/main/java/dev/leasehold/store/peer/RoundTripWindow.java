@@ -49,7 +49,8 @@ final class RoundTripWindow {
   /** Returns the shortest recent round trip, or 0 if there are too few. */
   long getBaseMicros() {
     long recentNanos = findMinimum(SEVERE_SAMPLE_COUNT);
-    return TimeUnit.NANOSECONDS.toMicros(recentNanos >= SEVERE_NANOS ? recentNanos : findMinimum(SAMPLE_COUNT));
+    return TimeUnit.NANOSECONDS.toMicros(
+        recentNanos >= SEVERE_NANOS ? recentNanos : findMinimum(SAMPLE_COUNT));
   }
 
   /** Returns the number of runs of late acknowledgements, unless queueing explains them. */

@@ -37,7 +37,8 @@ class IncarnationsTest {
             List.of(predecessor),
             0,
             List.of(),
-            ShardCatalog.createInitial(ShardMap.createUniform(1, true)), 0),
+            ShardCatalog.createInitial(ShardMap.createUniform(1, true)),
+            0),
         nowNanos);
     incarnations.claimName(
         nowNanos,

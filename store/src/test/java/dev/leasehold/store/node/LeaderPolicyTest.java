@@ -69,13 +69,23 @@ class LeaderPolicyTest {
   })
   void transfersFromLeaderThatIsFarSlowerThanItsPeers(
       String fromA, String fromB, String fromC, String expectedName) {
-    assertTransfer(expectedName, createTimedNode("a", 1, fromA), createTimedNode("b", 1, fromB), createTimedNode("c", 1, fromC));
+    assertTransfer(
+        expectedName,
+        createTimedNode("a", 1, fromA),
+        createTimedNode("b", 1, fromB),
+        createTimedNode("c", 1, fromC));
   }
 
   /** As above, with the losses that each node has counted on fast links. */
   @ParameterizedTest
-  @CsvSource({"0 2 1, 1 0 0, 2 0 0, b", "0 0 0, 2 0 0, 2 0 0,", "0 4 0, 4 0 0, 0 0 0,", "0 2 2, 2 0 2, 2 2 0,"})
-  void transfersFromLeaderThatLosesPackets(String fromA, String fromB, String fromC, String expectedName) {
+  @CsvSource({
+    "0 2 1, 1 0 0, 2 0 0, b",
+    "0 0 0, 2 0 0, 2 0 0,",
+    "0 4 0, 4 0 0, 0 0 0,",
+    "0 2 2, 2 0 2, 2 2 0,"
+  })
+  void transfersFromLeaderThatLosesPackets(
+      String fromA, String fromB, String fromC, String expectedName) {
     assertTransfer(
         expectedName,
         createTimedNode("a", 1, "0 1 1", fromA, 0),
@@ -86,7 +96,8 @@ class LeaderPolicyTest {
   /** The first case has the steal times of a run on virtual machines. */
   @ParameterizedTest
   @CsvSource({"620, 470, 50, c", "300, 0, 0,", "620, 500, 550,", "0, 800, 0,"})
-  void transfersFromLeaderThatGetsFarLessProcessorTime(int stallA, int stallB, int stallC, String expectedName) {
+  void transfersFromLeaderThatGetsFarLessProcessorTime(
+      int stallA, int stallB, int stallC, String expectedName) {
     assertTransfer(
         expectedName,
         createTimedNode("a", 1, "0 1 1", "0 0 0", stallA),
@@ -97,7 +108,10 @@ class LeaderPolicyTest {
   /** The first of {@code nodes} leads. */
   private static void assertTransfer(String expectedName, NodeStatus... nodes) {
     assertThat(createPolicy(List.of(nodes)).chooseTransfer(nodes[0], List.of(nodes[1], nodes[2])))
-        .isEqualTo(expectedName == null ? null : new LeaderPolicy.Transfer(expectedName, LeaderPolicy.Reason.SPEED));
+        .isEqualTo(
+            expectedName == null
+                ? null
+                : new LeaderPolicy.Transfer(expectedName, LeaderPolicy.Reason.SPEED));
   }
 
   /** The leader is in zone x, and the peer in zone y. Each letter is a worker's zone. */
@@ -137,7 +151,11 @@ class LeaderPolicyTest {
   }
 
   private static NodeStatus createTimedNode(
-      String name, int ledShardCount, String roundTripMillis, String lossCounts, int stallPermille) {
+      String name,
+      int ledShardCount,
+      String roundTripMillis,
+      String lossCounts,
+      int stallPermille) {
     NodeStatus node = createNode(name, new Reachability(1, 1, 2, 4), ledShardCount, 0);
     String[] counts = lossCounts.split(" +", -1);
     String[] values = roundTripMillis.split(" +", -1);
@@ -146,7 +164,9 @@ class LeaderPolicyTest {
             .mapToObj(
                 index ->
                     new RoundTrip(
-                        Character.toString('a' + index), 1000 * Long.parseLong(values[index]), Integer.parseInt(counts[index])))
+                        Character.toString('a' + index),
+                        1000 * Long.parseLong(values[index]),
+                        Integer.parseInt(counts[index])))
             .toList();
     return new NodeStatus(
         "test",
@@ -166,7 +186,8 @@ class LeaderPolicyTest {
         List.of(),
         0,
         roundTrips,
-        ShardCatalog.createInitial(ShardMap.createUniform(1, true)), stallPermille);
+        ShardCatalog.createInitial(ShardMap.createUniform(1, true)),
+        stallPermille);
   }
 
   @Test

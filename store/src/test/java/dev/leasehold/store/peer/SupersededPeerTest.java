@@ -47,7 +47,8 @@ class SupersededPeerTest {
               List.of(),
               0,
               List.of(),
-              ShardCatalog.createInitial(ShardMap.createUniform(1, true)), 0);
+              ShardCatalog.createInitial(ShardMap.createUniform(1, true)),
+              0);
     }
 
     @Override

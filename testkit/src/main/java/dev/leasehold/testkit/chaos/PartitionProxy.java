@@ -1,24 +1,24 @@
 package dev.leasehold.testkit.chaos;
 
 import dev.leasehold.transport.machine.Polling;
-import java.util.function.Supplier;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Arrays;
-import java.time.Duration;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * A loopback TCP proxy with one port per pair of nodes, which can block each direction separately.
@@ -63,7 +63,9 @@ public final class PartitionProxy implements AutoCloseable {
     closeSockets(refused::equals);
   }
 
-  /** Delays each read from or to {@code node}, and the bytes behind it, until {@link #unblockAll}. */
+  /**
+   * Delays each read from or to {@code node}, and the bytes behind it, until {@link #unblockAll}.
+   */
   public void delayNode(String node, Supplier<Duration> drawDelay) {
     delays.put(node, drawDelay);
   }
@@ -151,7 +153,8 @@ public final class PartitionProxy implements AutoCloseable {
     byte[] buffer = new byte[64 * 1024];
     try {
       // It starts its thread with the first delay, and then writes all later bytes, in order.
-      try (ExecutorService delayedWrites = Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory())) {
+      try (ExecutorService delayedWrites =
+          Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory())) {
         boolean isDelayed = false;
         while (true) {
           int byteCount = readBytes(source, buffer);
@@ -159,7 +162,8 @@ public final class PartitionProxy implements AutoCloseable {
           if (byteCount < 0) {
             break;
           }
-          long delayNanos = drawDelayNanos(direction.sender()) + drawDelayNanos(direction.receiver());
+          long delayNanos =
+              drawDelayNanos(direction.sender()) + drawDelayNanos(direction.receiver());
           isDelayed |= delayNanos > 0;
           if (isDelayed) {
             byte[] bytes = Arrays.copyOf(buffer, byteCount);

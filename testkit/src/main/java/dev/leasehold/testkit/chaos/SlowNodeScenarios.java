@@ -48,7 +48,12 @@ final class SlowNodeScenarios {
     run.startLoad(run.createMixedOptions(/* usesShortTimeouts= */ false));
     for (Slowness slowness : new Slowness[] {Slowness.THROTTLE, Slowness.DELAY, Slowness.LOSS}) {
       String leader = run.cluster.findStoreLeader();
-      slowDownUntil(run, leader, slowness, "leads no shard", () -> !run.cluster.listShardLeaders().contains(leader));
+      slowDownUntil(
+          run,
+          leader,
+          slowness,
+          "leads no shard",
+          () -> !run.cluster.listShardLeaders().contains(leader));
       // A node that has handed over takes no leadership for 30 s.
       Thread.sleep(slowness == Slowness.DELAY ? 30_000 : 4_000);
     }
@@ -57,7 +62,11 @@ final class SlowNodeScenarios {
 
   /** Keeps {@code name} slow until {@code condition} holds, and every object has answered. */
   private static void slowDownUntil(
-      ScenarioRun run, String name, Slowness slowness, String description, Callable<Boolean> condition)
+      ScenarioRun run,
+      String name,
+      Slowness slowness,
+      String description,
+      Callable<Boolean> condition)
       throws Exception {
     Throttle throttle = new Throttle(run.nodes.findProcess(name).orElseThrow());
     switch (slowness) {
@@ -66,7 +75,11 @@ final class SlowNodeScenarios {
       case LONG_DELAY -> run.proxy.delayNode(name, () -> Duration.ofMillis(600));
       case LOSS ->
           run.proxy.delayNode(
-              name, () -> ThreadLocalRandom.current().nextInt(20) == 0 ? RETRANSMISSION_TIMEOUT : Duration.ZERO);
+              name,
+              () ->
+                  ThreadLocalRandom.current().nextInt(20) == 0
+                      ? RETRANSMISSION_TIMEOUT
+                      : Duration.ZERO);
     }
     long startNanos = System.nanoTime();
     try {
@@ -75,7 +88,9 @@ final class SlowNodeScenarios {
           name,
           () -> {
             Liveness.waitUntil(name + " " + description, condition);
-            run.printLine("%s %s after %d ms".formatted(name, description, (System.nanoTime() - startNanos) / 1_000_000));
+            run.printLine(
+                "%s %s after %d ms"
+                    .formatted(name, description, (System.nanoTime() - startNanos) / 1_000_000));
             run.writeAllCounters();
           });
     } finally {

@@ -93,6 +93,9 @@ public final class SimulatedCluster {
   /** Gets the shard ID and entry of each proposal. */
   BiConsumer<Integer, byte[]> proposalListener = (_, _) -> {};
 
+  /** The heap of the workers that start from now on. */
+  long workerHeapBytes = 128 << 20;
+
   /** Whether the store nodes report that their disks are nearly full. */
   boolean isDiskSpaceLow;
 
@@ -298,6 +301,7 @@ public final class SimulatedCluster {
               random.split(),
               world,
               options.limits(),
+              workerHeapBytes,
               workerMetrics,
               scriptLog::add);
       workers.put(name, worker);

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -29,6 +30,7 @@ final class SimulatedNetwork implements Network {
   private final Map<String, Server> servers = new HashMap<>();
   private final List<Endpoint> endpoints = new ArrayList<>();
   private final List<Direction> blockedDirections = new ArrayList<>();
+  private final Map<String, LongSupplier> extraLatencies = new HashMap<>();
   private long traceHash;
   private final Map<String, Long> sentBytes = new HashMap<>();
 
@@ -84,6 +86,15 @@ final class SimulatedNetwork implements Network {
   /** Returns a one-way latency; about one in a thousand is far above the usual maximum. */
   long drawLatencyNanos() {
     return random.nextLong(50_000, maxLatencyNanos * (random.nextInt(1000) == 0 ? 30 : 1));
+  }
+
+  /** Delays each frame from and to {@code nodeName}, and those behind it, by a further time. */
+  void setExtraLatency(String nodeName, LongSupplier drawNanos) {
+    extraLatencies.put(nodeName, drawNanos);
+  }
+
+  private long drawExtraNanos(String nodeName) {
+    return extraLatencies.getOrDefault(nodeName, () -> 0).getAsLong();
   }
 
   boolean isBlocked(String from, String to) {
@@ -223,7 +234,8 @@ final class SimulatedNetwork implements Network {
     }
 
     private void addArrival(Runnable action) {
-      long latencyNanos = drawLatencyNanos();
+      long latencyNanos =
+          drawLatencyNanos() + drawExtraNanos(process.name) + drawExtraNanos(peer.process.name);
       arrivals.add(new Arrival(scheduler.getNanoTime() + latencyNanos, action));
       scheduler.schedule(latencyNanos, this::receiveArrivals);
     }

@@ -17,8 +17,6 @@ import java.util.random.RandomGenerator;
 
 /** One incarnation of a worker: the production lease renewer, executor and call forwarder. */
 final class SimulatedWorker extends SimulatedApiNode {
-  private static final long HEAP_BYTES = 128 << 20;
-
   final SimulatedThread executorThread;
 
   final ObjectExecutor executor;
@@ -26,11 +24,7 @@ final class SimulatedWorker extends SimulatedApiNode {
   boolean isDraining;
 
   WorkerMemory.HeapProbe heapProbe = (_, _) -> false;
-  final WorkerMemory memory =
-      new WorkerMemory(
-          HEAP_BYTES,
-          () -> HEAP_BYTES,
-          (recentBytes, addedBytes) -> heapProbe.isNearlyFull(recentBytes, addedBytes));
+  final WorkerMemory memory;
 
   /** The worker gets the sources of a release only once this has completed. */
   CompletableFuture<?> releaseFetchDelay = CompletableFuture.completedFuture(true);
@@ -42,10 +36,16 @@ final class SimulatedWorker extends SimulatedApiNode {
       RandomGenerator random,
       SimulatedWorld world,
       ExecutorLimits limits,
+      long heapBytes,
       WorkerMetrics metrics,
       Consumer<ScriptLogEntry> scriptLog) {
     super(NodeRole.WORKER, process, leaseRouter, routerFactory);
     executorThread = new SimulatedThread(process);
+    memory =
+        new WorkerMemory(
+            heapBytes,
+            () -> heapBytes,
+            (recentBytes, addedBytes) -> heapProbe.isNearlyFull(recentBytes, addedBytes));
 
     executor =
         new ObjectExecutor(

@@ -248,6 +248,7 @@ class CrashLoopTest {
         cluster.random.split(),
         world,
         ExecutorLimits.DEFAULT,
+        cluster.workerHeapBytes,
         new WorkerMetrics(meters),
         entry -> {
           if (!entry.level().equals(ScriptLogEntry.SCRIPT_ERROR)) {

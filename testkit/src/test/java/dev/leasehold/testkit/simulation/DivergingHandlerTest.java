@@ -24,7 +24,8 @@ class DivergingHandlerTest extends ScriptedClusterTestBase {
             import { takeNumber } from "./lib/counter.js";
             export default defineObject({
               init: () => ({}),
-              methods: { async run(ctx) { ctx.state.number = takeNumber(); await ctx.sleep(8000); } },
+              methods: { async run(ctx) { ctx.state.number = takeNumber(); await ctx.sleep(8000); },
+                async wait(ctx) { ctx.state.text = "x".repeat(20_000); ctx.state.number = takeNumber(); await ctx.sleep(600_000); } },
             });
             """));
   }
@@ -37,6 +38,20 @@ class DivergingHandlerTest extends ScriptedClusterTestBase {
   @Test
   void finishWhenAWorkerIsAdded() {
     assertHandlersFinish(() -> cluster.startNode("worker-1"));
+  }
+
+  @Test
+  void areCopiedEverMoreRarely() {
+    IntStream.range(0, OBJECT_COUNT).forEach(index -> submitCall("box/" + index, "wait", "{}"));
+    cluster.runFor(Duration.ofSeconds(5));
+    long initialBytes = cluster.network.getSentBytes();
+    cluster.startNode("worker-1");
+
+    cluster.runFor(Duration.ofSeconds(60));
+
+    assertThat((cluster.network.getSentBytes() - initialBytes) / (OBJECT_COUNT * 20_000.0))
+        .as("copies of each object")
+        .isBetween(0.5, 4.0);
   }
 
   private void assertHandlersFinish(Runnable actionDuringSleep) {

@@ -312,7 +312,7 @@ class LocalDeliveryTest {
   @Test
   void awaitsACommitAfterAGrant() {
     runSteps(9, "'loaded'");
-    // The Rebalancer would separate four objects on one worker.
+    // The planner would separate four objects on one worker.
     moveBox(3, "worker-0");
     moveBox(9, "worker-1");
     readTags(9);

@@ -721,8 +721,8 @@ class MutationTest {
       delimiter = '#',
       textBlock =
           """
-          limitsTheRateOfMoves # AffinityTracker # creditCount >= REQUESTS_PER_MOVE # true
-          keepsExecutorsBalancedAroundOnePopularPeer # MoveRequests # COUNT_TOLERANCE = 0.1 # COUNT_TOLERANCE = 10
+          limitsTheRateOfMoves # AffinityTracker # creditCount - reservedCount >= REQUESTS_PER_MOVE # true
+          keepsExecutorsBalancedAroundOnePopularPeer # PlanningRounds # return !isRecovering() # return true || !isRecovering()
           movesNoObjectWithoutADominantPeer # AffinityTracker # hash == sender.peerHash # true
           movesNoObjectThatOthersCall # AffinityTracker # target.peerStreak = 0; # ''
           """)

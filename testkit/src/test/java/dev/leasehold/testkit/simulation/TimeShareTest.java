@@ -232,8 +232,8 @@ class TimeShareTest extends ScriptedClusterTestBase {
 
   @Test
   @ExpectedToFail(value = "journal/bugs/0.4.0/execution.md", withExceptions = AssertionError.class)
-  void tenfoldOverloadByChainsOfAnotherExecutorFailsNoOtherMethod() {
-    assertThat(runRemoteChains(Duration.ofMillis(4), 3_000))
+  void twentyfoldOverloadByChainsOfAnotherExecutorFailsNoOtherMethod() {
+    assertThat(runRemoteChains(Duration.ofMillis(2), 3_000))
         .map(this::awaitOutcome)
         .containsOnly("null");
   }

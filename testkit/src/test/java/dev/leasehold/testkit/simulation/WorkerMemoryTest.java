@@ -53,6 +53,40 @@ class WorkerMemoryTest extends ScriptedClusterTestBase {
   }
 
   @Test
+  void releasesIdleObjectsToLoadOthers() {
+    // Together they count as 1.6 times the heap. More than the credit covers are loaded last.
+    int objectCount = 100;
+    for (int index = 0; index < objectCount; index++) {
+      assertThat(growBox(index, 1)).isEqualTo("1");
+      cluster.runFor(Duration.ofMillis(200));
+    }
+    cluster.runFor(Duration.ofSeconds(35));
+
+    long startMicros = cluster.getTimeMicros();
+    assertThat(IntStream.range(0, objectCount).mapToObj(index -> growBox(index, 0)))
+        .containsOnly("1");
+
+    assertThat(cluster.getTimeMicros() - startMicros)
+        .as("microseconds for the sweep")
+        .isLessThan(6_000_000);
+  }
+
+  @Test
+  void movesGrowingObjectsToTheLargerHeap() {
+    cluster.workerHeapBytes = 512 << 20;
+    startWorker("worker-1");
+
+    // 120 MB in the end, of which half would exceed the smaller heap's limit.
+    for (int round = 1; round <= 6; round++) {
+      for (int index = 0; index < 10; index++) {
+        assertThat(growBox(index, 1)).isEqualTo(Integer.toString(round));
+        submitCall("box/" + index, "wait", "{}");
+      }
+      cluster.runFor(Duration.ofSeconds(2));
+    }
+  }
+
+  @Test
   void completesSnapshotBeforeReleasingIdleObject() {
     for (int index = 1; index < 4; index++) {
       assertThat(growBox(index, 5)).isEqualTo("5");

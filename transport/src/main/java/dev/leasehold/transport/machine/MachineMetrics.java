@@ -1,6 +1,5 @@
 package dev.leasehold.transport.machine;
 
-import java.util.Arrays;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
@@ -10,6 +9,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -80,11 +80,7 @@ public final class MachineMetrics implements MultiCollector {
     if (!lines.isEmpty()) {
       long[] ticks = parseProcessorTicks(lines.getFirst());
       for (int index = 0; index < CPU_MODES.size(); index++) {
-        addPoint(
-            cpu,
-            ticks[index] / CLOCK_TICKS_PER_SECOND,
-            "mode",
-            CPU_MODES.get(index));
+        addPoint(cpu, ticks[index] / CLOCK_TICKS_PER_SECOND, "mode", CPU_MODES.get(index));
       }
       cores.dataPoint(
           GaugeSnapshot.GaugeDataPointSnapshot.builder()
@@ -96,11 +92,19 @@ public final class MachineMetrics implements MultiCollector {
 
   /** Returns the clock ticks in each of {@link #CPU_MODES}, or none on a system without /proc. */
   static long[] readProcessorTicks(Path root) {
-    return readText(root, "proc/stat").lines().findFirst().map(MachineMetrics::parseProcessorTicks).orElse(new long[0]);
+    return readText(root, "proc/stat")
+        .lines()
+        .findFirst()
+        .map(MachineMetrics::parseProcessorTicks)
+        .orElse(new long[0]);
   }
 
   private static long[] parseProcessorTicks(String line) {
-    return Arrays.stream(splitFields(line)).skip(1).limit(CPU_MODES.size()).mapToLong(Long::parseLong).toArray();
+    return Arrays.stream(splitFields(line))
+        .skip(1)
+        .limit(CPU_MODES.size())
+        .mapToLong(Long::parseLong)
+        .toArray();
   }
 
   private void collectThreads(MetricSnapshots.Builder snapshots) {

@@ -47,7 +47,10 @@ public final class StallMeter implements AutoCloseable {
 
   public int getStallPermille() {
     double recentShare = recentLateShare;
-    return (int) (1000 * Math.max(recentShare >= SEVERE_SHARE ? recentShare : 0, Math.max(lateShare, stealShare)));
+    return (int)
+        (1000
+            * Math.max(
+                recentShare >= SEVERE_SHARE ? recentShare : 0, Math.max(lateShare, stealShare)));
   }
 
   @Override
@@ -72,7 +75,8 @@ public final class StallMeter implements AutoCloseable {
   synchronized void addSleep(long elapsedNanos) {
     double lateNanos = (double) Math.clamp(elapsedNanos - SLEEP_NANOS, 0, MAX_STALL_NANOS);
     lateShare += (lateNanos - lateShare * (SLEEP_NANOS + lateNanos)) / LONG_AVERAGE_NANOS;
-    recentLateShare += (lateNanos - recentLateShare * (SLEEP_NANOS + lateNanos)) / SHORT_AVERAGE_NANOS;
+    recentLateShare +=
+        (lateNanos - recentLateShare * (SLEEP_NANOS + lateNanos)) / SHORT_AVERAGE_NANOS;
   }
 
   /** A hypervisor may wake an idle processor at once, and still preempt the busy ones. */
@@ -84,11 +88,13 @@ public final class StallMeter implements AutoCloseable {
       int stealIndex = MachineMetrics.CPU_MODES.indexOf("steal");
       double demandTicks =
           IntStream.range(0, ticks.length)
-              .filter(index -> !MachineMetrics.IDLE_MODES.contains(MachineMetrics.CPU_MODES.get(index)))
+              .filter(
+                  index -> !MachineMetrics.IDLE_MODES.contains(MachineMetrics.CPU_MODES.get(index)))
               .mapToLong(index -> ticks[index] - previous[index])
               .sum();
       double share = (ticks[stealIndex] - previous[stealIndex]) / (demandTicks + MIN_DEMAND_TICKS);
-      stealShare += (Math.clamp(share, 0, 1) - stealShare) * STEAL_INTERVAL_NANOS / LONG_AVERAGE_NANOS;
+      stealShare +=
+          (Math.clamp(share, 0, 1) - stealShare) * STEAL_INTERVAL_NANOS / LONG_AVERAGE_NANOS;
     }
   }
 }

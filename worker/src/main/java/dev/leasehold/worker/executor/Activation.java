@@ -72,6 +72,7 @@ final class Activation extends SchedulerEntry {
   // Belong to AffinityTracker. A hash, because a new reference in each turn would cost a card scan.
   int peerHash;
   int peerStreak;
+  int reportedPeerHash;
   boolean isPeerLocal;
   @Nullable String dominantPeerId;
 

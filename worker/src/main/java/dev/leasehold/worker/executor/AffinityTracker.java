@@ -6,10 +6,12 @@ import dev.leasehold.protocol.shard.WorkerMessage;
 import dev.leasehold.transport.Link;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the objects of one registration that keep calling one peer on another executor, and asks
- * the leader to move them there. See journal/decisions/execution/local-delivery.md.
+ * Finds the objects of one registration that keep calling one peer, and reports them to the leader,
+ * which groups them and may move them to that peer. See
+ * journal/decisions/execution/local-delivery.md.
  */
 final class AffinityTracker {
   /**
@@ -25,7 +27,10 @@ final class AffinityTracker {
   /** Limits the share of the executor's and the shard's work that moves can take. */
   private static final int REQUESTS_PER_MOVE = 14;
 
-  private static final int MAX_BURST_MOVE_COUNT = 32;
+  private static final int MAX_CREDIT_COUNT = 64 * REQUESTS_PER_MOVE;
+
+  /** The callers of a peer with this many recent turns are too many to fail over together. */
+  private static final int POPULAR_TURN_COUNT = 4_000;
 
   /** Moves relieve only the store, so an executor with a higher load has no time for them. */
   private static final int MAX_LOAD_PERMILLE = 850;
@@ -33,15 +38,21 @@ final class AffinityTracker {
   private final List<WorkerMessage.MoveRequest> requests = new ArrayList<>();
   private int creditCount;
 
-  /** Counts a call or send of {@code sender} to the single object {@code targetId}. */
-  void countSentRequest(Activation sender, String targetId, boolean isLocal) {
+  /**
+   * Counts a call or send of {@code sender} to the single object {@code targetId}.
+   *
+   * @param target null unless it is on this executor
+   */
+  void countSentRequest(Activation sender, String targetId, @Nullable Activation target) {
     int hash = targetId.hashCode();
-    sender.peerStreak = isLocal ? 0 : hash == sender.peerHash ? sender.peerStreak + 1 : 1;
+    boolean isReported = target != null && hash == sender.reportedPeerHash;
+    sender.peerStreak = isReported ? 0 : hash == sender.peerHash ? sender.peerStreak + 1 : 1;
     sender.peerHash = hash;
-    sender.isPeerLocal = isLocal;
-    creditCount = Math.min(creditCount + 1, MAX_BURST_MOVE_COUNT * REQUESTS_PER_MOVE);
+    sender.isPeerLocal = target != null;
+    creditCount = Math.min(creditCount + 1, MAX_CREDIT_COUNT);
     if (sender.peerStreak >= MIN_STREAK && sender.peerStreak >= getRequiredStreak(sender)) {
-      sender.dominantPeerId = targetId;
+      boolean isPopular = target != null && target.cost.getTurnCount() >= POPULAR_TURN_COUNT;
+      sender.dominantPeerId = isPopular ? sender.objectId : targetId;
     }
   }
 
@@ -56,11 +67,14 @@ final class AffinityTracker {
   void requestMove(Activation activation) {
     String peerId = requireNonNull(activation.dominantPeerId);
     activation.dominantPeerId = null;
-    if (creditCount >= REQUESTS_PER_MOVE
+    // A move gains at once, and the report of a local peer only at the next failover or transfer.
+    int reservedCount = activation.isPeerLocal ? MAX_CREDIT_COUNT / 2 : 0;
+    if (creditCount - reservedCount >= REQUESTS_PER_MOVE
         && activation.peerStreak >= MIN_STREAK
-        && activation.peerHash == peerId.hashCode()) {
+        && (activation.peerHash == peerId.hashCode() || peerId.equals(activation.objectId))) {
       creditCount -= REQUESTS_PER_MOVE;
       activation.peerStreak = 0;
+      activation.reportedPeerHash = activation.isPeerLocal ? activation.peerHash : 0;
       requests.add(new WorkerMessage.MoveRequest(activation.objectId, peerId));
     }
   }

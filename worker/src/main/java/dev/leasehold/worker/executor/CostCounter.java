@@ -6,10 +6,6 @@ import dev.leasehold.protocol.control.CostEntry;
 final class CostCounter {
   private static final long WINDOW_MILLIS = 4096;
 
-  // A single long turn, or a pause of the process, must not make an object hot.
-  private static final int MIN_HOT_TURN_COUNT = 2000;
-  private static final double MIN_HOT_LOAD = 0.1;
-
   private int window;
   private int turnCount;
   private int previousTurnCount;
@@ -29,15 +25,6 @@ final class CostCounter {
 
   int getTurnCount() {
     return turnCount + previousTurnCount;
-  }
-
-  /** Returns the share of recent time that a hot object ran, or 0 if it is not hot. */
-  double getHotLoad(long uptimeMillis) {
-    if (getTurnCount() < MIN_HOT_TURN_COUNT) {
-      return 0;
-    }
-    double load = getRecentNanos(uptimeMillis) / 1e9 / getRecentSeconds(uptimeMillis);
-    return load < MIN_HOT_LOAD ? 0 : load;
   }
 
   CostEntry createEntry(String name, long uptimeMillis) {

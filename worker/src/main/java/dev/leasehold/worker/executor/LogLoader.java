@@ -542,7 +542,7 @@ final class LogLoader implements LogFetcher.Receiver {
 
   private void updateHeapBytes(Load load) {
     long heapBytes = load.isRemoved ? 0 : load.copy.estimateHeapBytes();
-    memory.addBytes(heapBytes - load.heapBytes);
+    memory.addCopyBytes(heapBytes - load.heapBytes);
     load.heapBytes = heapBytes;
   }
 

@@ -37,6 +37,9 @@ final class MemoryBudget {
 
   private final Set<Activation> idleActivations = new LinkedHashSet<>();
 
+  /** Those with over 1% of the heap, which leaders place one by one. */
+  private final Set<Activation> largeActivations = new LinkedHashSet<>();
+
   /** The reserved bytes of each activation that has not completed a visit yet. */
   private final Map<Activation, Long> loadReservations = new HashMap<>();
 
@@ -65,6 +68,11 @@ final class MemoryBudget {
     Long reservedBytes = loadReservations.isEmpty() ? null : loadReservations.remove(activation);
     if (reservedBytes != null) {
       worker.releaseLoad(reservedBytes);
+    }
+    if (heapBytes > percentBytes) {
+      largeActivations.add(activation);
+    } else if (activation.getHeapBytes() > percentBytes) {
+      largeActivations.remove(activation);
     }
     addBytes(activation.updateHeapBytes(heapBytes));
   }
@@ -95,7 +103,11 @@ final class MemoryBudget {
     worker.addIdleBytes(sumIdleBytes() - previousBytes);
     long previousCount = handledIdleReleaseCount;
     handledIdleReleaseCount = worker.getIdleReleaseCount();
-    return previousCount == handledIdleReleaseCount ? List.of() : List.copyOf(idleActivations);
+    // Loads need room too, and would wait for the idle timeout once the grants have stopped.
+    boolean needsRoom =
+        previousCount != handledIdleReleaseCount
+            || worker.addBytes(0) > ALL_OBJECTS_PERCENT * percentBytes;
+    return needsRoom ? List.copyOf(idleActivations) : List.of();
   }
 
   private boolean isUnused(Activation activation) {
@@ -106,7 +118,13 @@ final class MemoryBudget {
     return idleActivations.stream().mapToLong(Activation::getHeapBytes).sum();
   }
 
-  void addBytes(long difference) {
+  /** Counts copies, which are dropped if the memory is needed. */
+  void addCopyBytes(long difference) {
+    worker.addCopyBytes(difference);
+    addBytes(difference);
+  }
+
+  private void addBytes(long difference) {
     unpublishedBytes += difference;
     publishIfDue();
   }
@@ -135,6 +153,21 @@ final class MemoryBudget {
     }
     return workerBytes + growthBytes <= NO_GRANTS_PERCENT * percentBytes
         && worker.getNonIdleBytes() + growthBytes <= percent * percentBytes;
+  }
+
+  Set<Activation> listLargeActivations() {
+    return largeActivations;
+  }
+
+  /** Returns the size of the worker's objects, without copies and those known to be idle. */
+  long getUsedBytes() {
+    publishIfDue();
+    return Math.max(0, Math.min(workerBytes, worker.getNonIdleBytes()) - worker.getCopyBytes());
+  }
+
+  /** Returns the size of the worker's objects from which the first may not grow. */
+  long getLimitBytes() {
+    return LARGE_OBJECT_PERCENT * percentBytes;
   }
 
   long getWorkerHeapBytes() {

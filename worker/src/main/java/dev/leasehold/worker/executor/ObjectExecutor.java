@@ -43,7 +43,7 @@ public final class ObjectExecutor implements AutoCloseable {
   private final EventLoop loop;
   private final TurnClock clock;
   private final TurnHistory history;
-  private final Turn turn;
+  private final LoadReporter loads;
   private final Scheduler scheduler;
   private final ReleaseCache releases;
   private final AdmissionControl admission;
@@ -60,7 +60,6 @@ public final class ObjectExecutor implements AutoCloseable {
   private volatile boolean isClosed;
 
   private double load;
-  private double hotLoad;
 
   /** Creates an executor whose turns cannot be traced. */
   public ObjectExecutor(ExecutorContext context) {
@@ -73,7 +72,8 @@ public final class ObjectExecutor implements AutoCloseable {
     loop = context.getLoop();
     clock = new TurnClock(loop, context.leaseRenewer().getClock());
     admission = new AdmissionControl(context, clock);
-    turn = new Turn(clock, history, context.metrics(), admission);
+    loads = new LoadReporter(clock.getNanoTime());
+    Turn turn = new Turn(clock, history, context.metrics(), admission, loads);
     scheduler = new Scheduler(loop, clock);
     releases = new ReleaseCache(context, clock, scheduler);
     memory = new MemoryBudget(context.memory(), clock);
@@ -225,7 +225,7 @@ public final class ObjectExecutor implements AutoCloseable {
     double recentLoad = Math.min(1, (busyNanos - previousBusyNanos) / elapsedNanos);
     double weight = Math.min(1, elapsedNanos / LOAD_AVERAGE_NANOS);
     load += (recentLoad - load) * weight;
-    hotLoad += (turn.takeHotLoad() - hotLoad) * weight;
+    loads.reportIfDue(nowNanos, busyNanos, memory, registrations.listCurrent());
     int loadPermille = (int) (load * 1000);
     int activeCount = 0;
     int tickingCount = 0;
@@ -235,8 +235,7 @@ public final class ObjectExecutor implements AutoCloseable {
       RegistrationLease lease = registration.getLease();
       if (lease != null) {
         lease.recordProgress(nowNanos);
-        // A hot object counts twice, so that shards move other objects away before its queue grows.
-        lease.setLoadPermille(loadPermille + (int) (hotLoad * 1000));
+        lease.setLoadPermille(loadPermille);
         if (releases.isLoaded(getActiveRelease())) {
           hasLoadedRelease = true;
         }

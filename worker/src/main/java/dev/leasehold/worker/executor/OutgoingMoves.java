@@ -6,8 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Chooses the objects that leave one registration when it sheds load or drains, and asks the leader
- * to move them. They run until the leader asks for their release.
+ * Chooses the objects that leave one registration when it drains, and asks the leader to move them.
+ * They run until the leader asks for their release.
  */
 final class OutgoingMoves {
   /** A request may be refused or lost without an answer. The leader ignores a repeated one. */
@@ -15,25 +15,18 @@ final class OutgoingMoves {
 
   private OutgoingMoves() {}
 
-  /** Hot objects go last, since the load that they cause would follow them. */
   static void requestMoves(
       ActivationTable activations, int objectCount, Link link, TurnClock clock) {
-    List<Activation> chosen = new ArrayList<>();
-    List<Activation> hot = new ArrayList<>();
+    List<WorkerMessage.MoveRequest> requests = new ArrayList<>();
     for (Activation activation : activations.listActivations()) {
-      if (chosen.size() >= objectCount) {
+      if (requests.size() >= objectCount) {
         break;
       }
       if (!activation.isDeactivationRequested()
           && clock.getNanoTime() - activation.nextMoveRequestNanos >= 0) {
-        (activation.cost.getHotLoad(clock.getUptimeMillis()) > 0 ? hot : chosen).add(activation);
+        activation.nextMoveRequestNanos = clock.getNanoTime() + REPEAT_INTERVAL_NANOS;
+        requests.add(new WorkerMessage.MoveRequest(activation.objectId, null));
       }
-    }
-    chosen.addAll(hot.subList(0, Math.min(hot.size(), objectCount - chosen.size())));
-    List<WorkerMessage.MoveRequest> requests = new ArrayList<>(chosen.size());
-    for (Activation activation : chosen) {
-      activation.nextMoveRequestNanos = clock.getNanoTime() + REPEAT_INTERVAL_NANOS;
-      requests.add(new WorkerMessage.MoveRequest(activation.objectId, null));
     }
     if (!requests.isEmpty()) {
       link.send(new WorkerMessage.MoveRequests(requests));

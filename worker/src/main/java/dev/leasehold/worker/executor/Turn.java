@@ -30,6 +30,7 @@ final class Turn {
   private final TurnClock clock;
   private final WorkerMetrics metrics;
   private final AdmissionControl admission;
+  private final LoadReporter loads;
 
   /** Neither script steps nor the exchange agent are reentrant, so what they cause waits here. */
   private final ArrayDeque<Runnable> deferredActions = new ArrayDeque<>();
@@ -40,9 +41,14 @@ final class Turn {
   private @Nullable ChainRoot root;
   private int initialStatusFlags;
   private int deferredStepCount;
-  private double hotLoad;
 
-  Turn(TurnClock clock, TurnHistory history, WorkerMetrics metrics, AdmissionControl admission) {
+  Turn(
+      TurnClock clock,
+      TurnHistory history,
+      WorkerMetrics metrics,
+      AdmissionControl admission,
+      LoadReporter loads) {
+    this.loads = loads;
     this.clock = clock;
     this.history = history;
     this.metrics = metrics;
@@ -148,7 +154,7 @@ final class Turn {
     Activation sender = getActivation();
     Activation target = sender.registration.getActivations().findActivation(targets.getFirst());
     if (isRequest) {
-      sender.registration.affinity.countSentRequest(sender, targets.getFirst(), target != null);
+      sender.registration.affinity.countSentRequest(sender, targets.getFirst(), target);
     }
     if (target != null) {
       group.addLocalMessage(target, root, message.toDelivered());
@@ -243,13 +249,6 @@ final class Turn {
     chargeElapsedTime(target);
   }
 
-  /** Returns the highest {@link CostCounter#getHotLoad} of an object since the previous call. */
-  double takeHotLoad() {
-    double taken = hotLoad;
-    hotLoad = 0;
-    return taken;
-  }
-
   /** Forgets a turn that ended in an exception, and the rest of its group. */
   void discard() {
     group.discard();
@@ -267,7 +266,7 @@ final class Turn {
     clock.refresh();
     long elapsedNanos = clock.getNanoTime() - startNanos;
     target.cost.addTurn(clock.getUptimeMillis(), elapsedNanos);
-    hotLoad = Math.max(hotLoad, target.cost.getHotLoad(clock.getUptimeMillis()));
+    loads.addTurn(target, elapsedNanos);
     if (chargedMethod != null) {
       chargedMethod.cost.addTurn(clock.getUptimeMillis(), elapsedNanos);
       chargedMethod = null;

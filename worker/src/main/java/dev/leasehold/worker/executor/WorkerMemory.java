@@ -23,6 +23,9 @@ public final class WorkerMemory {
   /** The part of {@link #estimatedBytes} that {@link #requestIdleRelease} would free. */
   private final AtomicLong idleBytes = new AtomicLong();
 
+  /** The part of {@link #estimatedBytes} that belongs to no activation yet. */
+  private final AtomicLong copyBytes = new AtomicLong();
+
   private final AtomicLong idleReleaseCount = new AtomicLong();
 
   /** The length of the logs that are being read, decoded or replayed. */
@@ -52,6 +55,14 @@ public final class WorkerMemory {
 
   long getNonIdleBytes() {
     return estimatedBytes.get() - idleBytes.get();
+  }
+
+  long getCopyBytes() {
+    return copyBytes.get();
+  }
+
+  void addCopyBytes(long difference) {
+    copyBytes.addAndGet(difference);
   }
 
   void addIdleBytes(long difference) {

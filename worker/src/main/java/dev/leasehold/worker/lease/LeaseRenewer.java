@@ -83,6 +83,9 @@ public final class LeaseRenewer implements AutoCloseable, HeapUsage.PauseListene
     /** Limits the link to one renewal, for the reason of {@link #MAX_UNANSWERED_RENEWALS}. */
     boolean isAwaitingReply;
 
+    /** Whether a pause was announced since the last probe. */
+    boolean hasPaused;
+
     FallbackLink(Link link) {
       this.link = link;
     }
@@ -187,6 +190,7 @@ public final class LeaseRenewer implements AutoCloseable, HeapUsage.PauseListene
           pause =
               new Pause(
                   loop.getNanoTime(), pauseNanos, new HashSet<>(links.keySet()), confirmation);
+          fallbackLinks.values().forEach(fallback -> fallback.hasPaused = true);
           renewShards();
         });
     return confirmation;
@@ -335,10 +339,22 @@ public final class LeaseRenewer implements AutoCloseable, HeapUsage.PauseListene
     }
   }
 
+  private void answerProbe(int shardId, FallbackLink fallback) {
+    long nowNanos = loop.getNanoTime();
+    boolean hasLease =
+        getLeases(shardId).stream()
+            .anyMatch(lease -> lease.wasValidWithin(WorkerMessage.MIN_LEASE_NANOS, nowNanos));
+    fallback.link.send(new WorkerMessage.ProbeReply(hasLease, fallback.hasPaused));
+    fallback.hasPaused = pause != null;
+  }
+
   private final class FallbackListener implements Link.Listener {
     @Override
     public void onLinkOpened(int shardId, Link link) {
       fallbackLinks.put(shardId, new FallbackLink(link));
+      if (role == NodeRole.WORKER) {
+        link.send(new WorkerMessage.OfferProbes(nodeName, zone));
+      }
     }
 
     @Override
@@ -350,6 +366,8 @@ public final class LeaseRenewer implements AutoCloseable, HeapUsage.PauseListene
             .anyMatch(lease -> lease.isExtendedBy(computeDeadline(renewed)))) {
           extendLeases(shardId, renewed);
         }
+      } else if (message instanceof WorkerMessage.Probe) {
+        answerProbe(shardId, requireNonNull(fallbackLinks.get(shardId)));
       }
     }
 

@@ -131,7 +131,8 @@ public final class ArchiveRows {
             endSegment,
             snapshotSegment,
             row.logLength(),
-            row.lengthBeforeSnapshot()));
+            row.lengthBeforeSnapshot(),
+            row.groupKey()));
   }
 
   static byte[] encodeRows(List<StorageEntry> rows) {

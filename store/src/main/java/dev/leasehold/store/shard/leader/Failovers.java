@@ -36,7 +36,7 @@ final class Failovers {
   private final ResentBatchGate batches;
   private final ObjectQueues queues;
   private final AttachedSessions attached;
-  private final ExecutorSelector selector;
+  private final Successors selector;
   private final Handoffs handoffs;
   private final Placement placement;
   private final Map<Registration, Plan> plans = new LinkedHashMap<>();
@@ -49,7 +49,7 @@ final class Failovers {
       ResentBatchGate batches,
       ObjectQueues queues,
       AttachedSessions attached,
-      ExecutorSelector selector,
+      Successors selector,
       Handoffs handoffs,
       Placement placement) {
     this.term = term;
@@ -96,8 +96,11 @@ final class Failovers {
   }
 
   void removeRegistration(Registration registration) {
-    plans.remove(registration);
-    recoveryEndNanos = term.loop.getNanoTime() + RECOVERY_NANOS;
+    Plan plan = plans.remove(registration);
+    // A worker on a slow link may register and expire again and again, without objects.
+    if (!registration.objects.isEmpty() || (plan != null && plan.transferCount > 0)) {
+      recoveryEndNanos = term.loop.getNanoTime() + RECOVERY_NANOS;
+    }
   }
 
   /** Returns whether executors are preparing copies, or catching up with their objects' work. */

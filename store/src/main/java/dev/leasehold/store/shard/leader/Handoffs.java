@@ -3,11 +3,13 @@ package dev.leasehold.store.shard.leader;
 import dev.leasehold.protocol.shard.LogPosition;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.WorkerMessage;
+import dev.leasehold.store.planner.Backoff;
 import dev.leasehold.store.shard.state.ObjectTable;
 import dev.leasehold.store.shard.state.Registration;
 import dev.leasehold.store.shard.state.StoredObject;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +31,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class Handoffs extends LeaderTerm.BufferedOutput {
   private static final long CHECK_INTERVAL_MILLIS = 250;
+
+  /** An object whose copy has failed, as when its replay diverges, stays for this long at first. */
+  private static final long MIN_BACKOFF_NANOS = 10_000_000_000L;
+
+  private static final long BACKOFF_CLEANUP_INTERVAL_MILLIS = 10_000;
 
   /** Why an object moves. */
   enum Reason {
@@ -77,6 +84,7 @@ final class Handoffs extends LeaderTerm.BufferedOutput {
   /** By handle. */
   private final Int2ObjectOpenHashMap<Handoff> handoffs = new Int2ObjectOpenHashMap<>();
 
+  private final Map<StoredObject, Backoff> backoffs = new HashMap<>();
   private final Map<WorkerSession, List<StoredObject>> unsentPreparations = new LinkedHashMap<>();
   private final Map<WorkerSession, List<WorkerMessage.Lease>> unsentReleases =
       new LinkedHashMap<>();
@@ -85,6 +93,7 @@ final class Handoffs extends LeaderTerm.BufferedOutput {
     this.term = term;
     this.objects = objects;
     term.scheduleRepeating(CHECK_INTERVAL_MILLIS, this::abandonStalledHandoffs);
+    term.scheduleRepeating(BACKOFF_CLEANUP_INTERVAL_MILLIS, this::removeOldBackoffs);
   }
 
   /** Tells {@code session} to bring its copies of {@code selected} up to their current versions. */
@@ -100,6 +109,12 @@ final class Handoffs extends LeaderTerm.BufferedOutput {
     if (!logs.isEmpty()) {
       session.send(new WorkerMessage.Prepare(logs, purpose));
     }
+  }
+
+  /** Returns whether an {@link Reason#OPTIMIZATION} may move {@code object} now. */
+  boolean mayMove(StoredObject object) {
+    Backoff backoff = backoffs.get(object);
+    return !isMoving(object) && (backoff == null || !backoff.isWaiting(term.loop.getNanoTime()));
   }
 
   boolean isMoving(StoredObject object) {
@@ -258,7 +273,18 @@ final class Handoffs extends LeaderTerm.BufferedOutput {
     removeHandoff(handoff);
     if (handoff.reason == Reason.REQUEST) {
       releaseIfOwned(handoff);
+    } else if (handoff.reason == Reason.OPTIMIZATION && !handoff.isPrepared) {
+      backoffs
+          .computeIfAbsent(handoff.object, _ -> new Backoff(MIN_BACKOFF_NANOS))
+          .beginPeriod(term.loop.getNanoTime());
     }
+  }
+
+  private void removeOldBackoffs() {
+    long nowNanos = term.loop.getNanoTime();
+    backoffs
+        .entrySet()
+        .removeIf(entry -> entry.getKey().isEvicted() || entry.getValue().isForgotten(nowNanos));
   }
 
   private void abandonStalledHandoffs() {

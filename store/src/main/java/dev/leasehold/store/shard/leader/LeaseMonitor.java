@@ -291,6 +291,9 @@ final class LeaseMonitor {
       WorkerSession session = sessions.getSession(registration);
       timer.advanceTime(now, elapsedNanos, session != null && session.isAttached());
       if (session != null) {
+        if (session.mustExpire) {
+          timer.evict();
+        }
         session.loadPermille = timer.loadPermille;
         session.isResponsive = !timer.hasLapsed() && !timer.isSuspect();
       }

@@ -47,6 +47,7 @@ final class LeaseTimer {
   private long detachedNanos;
   private long timeoutNanos = MIN_TIMEOUT_NANOS;
   private boolean isExpiring;
+  private boolean isEvicted;
   private volatile boolean isAwaitingSocketThread;
 
   /** Creates a timer for a lease that a previous leader may have granted until {@code endNanos}. */
@@ -79,6 +80,12 @@ final class LeaseTimer {
 
   synchronized void refuseRenewals() {
     refusesRenewals = true;
+  }
+
+  /** Makes the registration expire as soon as its lease has run out. */
+  void evict() {
+    refuseRenewals();
+    isEvicted = true;
   }
 
   /** Returns true, once, if the lease has run out. It cannot be renewed afterwards. */
@@ -133,11 +140,11 @@ final class LeaseTimer {
 
   /** Returns whether the expiry is likely enough to prepare for. */
   boolean isSuspect() {
-    return isDisconnected() || getSilenceNanos() >= timeoutNanos / 2;
+    return isEvicted || isDisconnected() || getSilenceNanos() >= timeoutNanos / 2;
   }
 
   boolean isOverdue() {
-    return isDisconnected() ? hasLapsed() : getSilenceNanos() >= timeoutNanos;
+    return isEvicted || (isDisconnected() ? hasLapsed() : getSilenceNanos() >= timeoutNanos);
   }
 
   boolean isExpiring() {

@@ -1,61 +1,56 @@
 package dev.leasehold.store.shard.leader;
 
+import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.WorkerMessage;
+import dev.leasehold.store.shard.state.Command;
 import dev.leasehold.store.shard.state.ObjectKeys;
 import dev.leasehold.store.shard.state.ObjectTable;
 import dev.leasehold.store.shard.state.StoredObject;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses destinations for the objects that their owners ask to move: the executor of a peer, so
- * that their messages are delivered locally, or any other. It is a policy; no promise depends on
- * it.
+ * Handles what executors report about single objects. One that keeps calling a peer joins that
+ * peer's group, and follows it if the plan allows. One whose owner drains goes to its successor.
  */
 final class MoveRequests {
   /** The moves to peers of one round share their reads, acquisitions and frames. */
   private static final long ROUND_INTERVAL_MILLIS = 50;
 
-  /** Less than the tolerance of the {@link Rebalancer}, which would undo the moves. */
-  private static final double COUNT_TOLERANCE = 0.1;
-
-  /**
-   * More objects without an owner mean a restart, which comes before moves to peers, as a failover
-   * does.
-   */
-  private static final int MAX_UNOWNED_COUNT = 1_000;
-
   private record PeerRequest(WorkerSession source, StoredObject object, StoredObject peer) {}
 
   private final ObjectTable objects;
+  private final Proposer proposer;
   private final ObjectQueues queues;
-  private final AttachedSessions attached;
-  private final ExecutorSelector selector;
+  private final Destinations destinations;
   private final Handoffs handoffs;
-  private final Placement placement;
-  private final Failovers failovers;
+  private final PlanningRounds planner;
   private final List<PeerRequest> peerRequests = new ArrayList<>();
+
+  /** The keys that this round proposes. */
+  private final Map<StoredObject, Integer> newGroupKeys = new LinkedHashMap<>();
 
   MoveRequests(
       LeaderTerm term,
       ObjectTable objects,
+      Proposer proposer,
       ObjectQueues queues,
-      AttachedSessions attached,
-      ExecutorSelector selector,
+      Destinations destinations,
       Handoffs handoffs,
-      Placement placement,
-      Failovers failovers) {
-    this.failovers = failovers;
+      PlanningRounds planner) {
     this.objects = objects;
+    this.proposer = proposer;
     this.queues = queues;
-    this.attached = attached;
-    this.selector = selector;
+    this.destinations = destinations;
     this.handoffs = handoffs;
-    this.placement = placement;
+    this.planner = planner;
     term.scheduleRepeating(ROUND_INTERVAL_MILLIS, this::completeRound);
   }
 
@@ -84,7 +79,7 @@ final class MoveRequests {
 
   private void decideRequests(
       WorkerSession source, List<WorkerMessage.MoveRequest> requests, ObjectKeys keys) {
-    ExecutorSelector.Selection selection = selector.beginSelection(requests.size(), source);
+    Destinations.Selection selection = destinations.beginSelection(requests.size());
     for (int index = 0; index < requests.size(); index++) {
       int handle = objects.findHandle(keys, 2 * index);
       if (!source.equals(queues.findSession(handle))) {
@@ -100,56 +95,82 @@ final class MoveRequests {
     }
   }
 
-  private void moveAway(
-      StoredObject object, WorkerSession source, ExecutorSelector.Selection selection) {
+  /** Moves {@code object} from {@code source}, which must not be available, if there is credit. */
+  void moveAway(StoredObject object, WorkerSession source, Destinations.Selection selection) {
     if (handoffs.isMoving(object)) {
       return;
     }
     WorkerSession destination =
-        source.isDraining ? selection.selectSession(object) : selection.selectByCount();
-    if (destination != null) {
-      handoffs.beginMove(
-          object,
-          source,
-          destination,
-          source.isDraining ? Handoffs.Reason.REQUEST : Handoffs.Reason.OPTIMIZATION);
+        destinations.needsIdleExecutor(object)
+            ? destinations.reserveSuccessor(object)
+            : destinations.findSuccessor(object);
+    if (destination == null
+        || !destination.hasOfferedCredit()
+        || !destination.hasCreditForGroup()) {
+      destination = selection.selectSession(object);
+    }
+    if (destination != null && !destination.equals(source)) {
+      handoffs.beginMove(object, source, destination, Handoffs.Reason.REQUEST);
     } else if (source.isDraining && !handoffs.hasHandoffs()) {
       handoffs.requestRelease(object, source);
     }
   }
 
   private void completeRound() {
-    if (!peerRequests.isEmpty()
-        && !failovers.isInProgress()
-        && placement.getUnownedCount() <= MAX_UNOWNED_COUNT) {
-      double meanObjectCount =
-          attached.listSessions().stream()
-              .filter(session -> session.isAvailable() && !session.isBusy)
-              .mapToInt(WorkerSession::getObjectCount)
-              .average()
-              .orElse(0);
-      peerRequests.forEach(request -> moveToPeer(request, meanObjectCount));
-    }
+    peerRequests.forEach(this::joinPeer);
     peerRequests.clear();
+    if (!newGroupKeys.isEmpty()) {
+      proposer.propose(
+          new Command.SetGroups(
+              newGroupKeys.keySet().stream().map(object -> object.id).toList(),
+              List.copyOf(newGroupKeys.values())));
+      newGroupKeys.clear();
+    }
   }
 
-  private void moveToPeer(PeerRequest request, double meanObjectCount) {
-    if (request.object().isEvicted() || request.peer().isEvicted()) {
+  private void joinPeer(PeerRequest request) {
+    StoredObject object = request.object();
+    StoredObject peer = request.peer();
+    WorkerSession source = request.source();
+    if (object.isEvicted() || peer.isEvicted() || !source.equals(queues.findSession(object))) {
       return;
     }
-    WorkerSession source = request.source();
-    WorkerSession destination = queues.findSession(request.peer());
-    if (destination != null
-        && !destination.equals(source)
-        && source.equals(queues.findSession(request.object()))
+    WorkerSession destination = queues.findSession(peer);
+    if (object.equals(peer)) {
+      setGroupKey(object, 0);
+    } else if (source.equals(destination)) {
+      joinGroup(object, peer);
+    } else if (destination != null
         && destination.isAvailable()
-        && !destination.isBusy
         && destination.hasCredit()
-        && destination.getObjectCount() + 1 <= meanObjectCount * (1 + COUNT_TOLERANCE)
-        && source.getObjectCount() - 1 >= meanObjectCount * (1 - COUNT_TOLERANCE)
+        && handoffs.mayMove(object)
         // Two objects that follow each other would otherwise swap their executors.
-        && !handoffs.isMoving(request.peer())) {
-      handoffs.beginMove(request.object(), source, destination, Handoffs.Reason.OPTIMIZATION);
+        && !handoffs.isMoving(peer)
+        && planner.allowsFollowing(object, source, destination)) {
+      handoffs.beginMove(object, source, destination, Handoffs.Reason.OPTIMIZATION);
+      joinGroup(object, peer);
+    }
+  }
+
+  private void joinGroup(StoredObject object, StoredObject peer) {
+    if (peer.hasAnyFlag(ObjectFlags.EXISTS)) {
+      // A key that passed from member to member could spread over all objects in time.
+      int ownKey = createGroupKey(object);
+      boolean isMutual = newGroupKeys.getOrDefault(peer, peer.getGroupKey()) == ownKey;
+      int groupKey = isMutual ? ownKey : createGroupKey(peer);
+      setGroupKey(peer, groupKey);
+      setGroupKey(object, groupKey);
+    }
+  }
+
+  /** The key is negative, so that it differs from 0 and from every handle. */
+  private static int createGroupKey(StoredObject peer) {
+    return HashCommon.murmurHash3(peer.id.hashCode()) | Integer.MIN_VALUE;
+  }
+
+  private void setGroupKey(StoredObject object, int groupKey) {
+    if (groupKey != newGroupKeys.getOrDefault(object, object.getGroupKey())) {
+      newGroupKeys.put(object, groupKey);
     }
   }
 }

@@ -5,6 +5,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Names the executor that takes an object when its owner fails or drains. */
 interface Successors {
+  /** Returns whether {@code object} is so large or busy that it should get an idle executor. */
+  boolean needsIdleExecutor(StoredObject object);
+
   /**
    * Returns the successor of {@code object}, which must have an owner, or null if no other worker
    * is available. It takes constant time and ignores credit. The result is an available executor of

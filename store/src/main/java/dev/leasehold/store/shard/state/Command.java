@@ -80,6 +80,13 @@ public sealed interface Command {
       long registrationId, long batchNumber, boolean isResent, long settingsVersion, byte[] records)
       implements Command {}
 
+  /**
+   * Sets the group keys of those objects that have an owner. Objects with an equal key other than 0
+   * call each other, and are placed together. No promise depends on it.
+   */
+  @Tag(244)
+  record SetGroups(List<String> objectIds, List<Integer> groupKeys) implements Command {}
+
   @Tag(101)
   record TrimOutbox(int targetShardId, long endSequence) implements Command {}
 

@@ -51,7 +51,8 @@ public final class HeaderTable {
   /** See {@link dev.leasehold.protocol.shard.LogPosition#startVersion}. It is not stored. */
   private static final int LOG_START_VERSION = 12;
 
-  private static final int COLD_WORD_COUNT = 13;
+  private static final int GROUP_KEY = 13;
+  private static final int COLD_WORD_COUNT = 14;
 
   /** The size of what {@link #captureRows} writes. */
   static final int CAPTURED_BYTES = (HOT_WORD_COUNT + COLD_WORD_COUNT) * Long.BYTES;
@@ -107,6 +108,7 @@ public final class HeaderTable {
     setCold(handle, LENGTH_BEFORE_SEGMENT, row.logLength());
     setCold(handle, LENGTH_BEFORE_SNAPSHOT, row.lengthBeforeSnapshot());
     setLogStartVersion(handle, header.version());
+    setGroupKey(handle, row.groupKey());
     recordSavedKeys(handle);
   }
 
@@ -243,6 +245,15 @@ public final class HeaderTable {
     }
   }
 
+  /** See {@link Command.SetGroups}. */
+  public int getGroupKey(int handle) {
+    return (int) getCold(handle, GROUP_KEY);
+  }
+
+  void setGroupKey(int handle, int groupKey) {
+    setCold(handle, GROUP_KEY, groupKey);
+  }
+
   long getLastEvent(int handle) {
     return getCold(handle, LAST_EVENT);
   }
@@ -348,7 +359,8 @@ public final class HeaderTable {
             getEndSegment(0),
             getCold(0, SNAPSHOT_SEGMENT),
             getLogLength(0),
-            getCold(0, LENGTH_BEFORE_SNAPSHOT)),
+            getCold(0, LENGTH_BEFORE_SNAPSHOT),
+            getGroupKey(0)),
         getLastFragment(0),
         getCold(0, SAVED_FIRST_SEGMENT),
         Math.min(getCold(0, SAVED_END_SEGMENT), getFirstSegment(0)),

@@ -1,0 +1,132 @@
+package dev.leasehold.store.planner;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+
+/**
+ * Finds the workers whose round trips are far longer than their peers'. It marks one at a time,
+ * never most of them, and none while the typical worker is late too.
+ */
+public final class HealthComparison {
+  /** A round trip is late above this multiple of the typical one plus the margin. */
+  private static final int LATE_FACTOR = 3;
+
+  private static final long LATE_MARGIN_NANOS = 15_000_000;
+
+  // A late round trip adds its duration and the time that it stands for to a worker's score, and
+  // a timely one subtracts a part of that time. One pause of any length is not enough.
+  private static final long SLOW_SCORE_NANOS = 1_600_000_000L;
+  private static final long MAX_SCORE_STEP_NANOS = 600_000_000L;
+  private static final double RECOVERY_RATE = 0.35;
+
+  private static final long MIN_CHANGE_INTERVAL_NANOS = 1_000_000_000L;
+  private static final long MIN_PROBATION_NANOS = 10_000_000_000L;
+  private static final int AVERAGED_COUNT = 8;
+
+  /** The round trips of one worker. */
+  public static final class Health {
+    private final Backoff probation = new Backoff(MIN_PROBATION_NANOS);
+    private long meanNanos;
+    private long scoreNanos;
+    private boolean isSlow;
+
+    public boolean isSlow() {
+      return isSlow;
+    }
+
+    /** Returns whether the latest round trips were late, and not only earlier ones. */
+    public boolean isLate() {
+      return scoreNanos >= SLOW_SCORE_NANOS;
+    }
+
+    public long getMeanNanos() {
+      return meanNanos;
+    }
+
+    /** Returns whether an earlier slowness no longer matters. */
+    public boolean isForgotten(long nowNanos) {
+      return probation.isForgotten(nowNanos);
+    }
+  }
+
+  /** The two middle values of the healthy workers. Each worker is compared with the other one. */
+  private long lowerMedianNanos;
+
+  private long upperMedianNanos;
+  private long nextChangeNanos;
+
+  public HealthComparison(long nowNanos) {
+    nextChangeNanos = nowNanos;
+  }
+
+  /** Returns the round trip with which {@code health} is compared. */
+  public long getTypicalNanos(Health health) {
+    return health.meanNanos >= upperMedianNanos && !health.isSlow
+        ? lowerMedianNanos
+        : upperMedianNanos;
+  }
+
+  /** Adds a round trip that stands for the last {@code intervalNanos}. */
+  public void addRoundTrip(Health health, long roundTripNanos, long intervalNanos) {
+    boolean isLate = roundTripNanos > LATE_FACTOR * getTypicalNanos(health) + LATE_MARGIN_NANOS;
+    long stepNanos =
+        isLate
+            ? Math.min(MAX_SCORE_STEP_NANOS, intervalNanos + roundTripNanos)
+            : (long) (-RECOVERY_RATE * intervalNanos);
+    health.scoreNanos = Math.clamp(health.scoreNanos + stepNanos, 0, SLOW_SCORE_NANOS * 5 / 4);
+    health.meanNanos +=
+        (roundTripNanos - health.meanNanos) / (health.meanNanos == 0 ? 1 : AVERAGED_COUNT);
+  }
+
+  /**
+   * Updates {@link Health#isSlow} of {@code workers}, which are all that could take objects.
+   *
+   * @param isDispensable tells whether the others would serve a worker's objects better
+   */
+  public void compareWorkers(List<Health> workers, long nowNanos, Predicate<Health> isDispensable) {
+    for (Health health : workers) {
+      if (health.isSlow && health.isLate()) {
+        health.probation.beginPeriod(nowNanos);
+      } else if (health.scoreNanos == 0 && !health.probation.isWaiting(nowNanos)) {
+        health.isSlow = false;
+      }
+    }
+    // Healthy workers have failed or left, so the best of the slow ones are needed again.
+    workers.stream()
+        .filter(Health::isSlow)
+        .sorted(Comparator.comparingLong(Health::getMeanNanos).reversed())
+        .skip(workers.size() / 2)
+        .forEach(health -> health.isSlow = false);
+    List<Health> healthy = workers.stream().filter(health -> !health.isSlow).toList();
+    if (healthy.isEmpty()) {
+      return;
+    }
+    long[] means = sortValues(healthy, Health::getMeanNanos);
+    lowerMedianNanos = means[Math.max(0, means.length / 2 - 1)];
+    upperMedianNanos = means[means.length / 2];
+    long typicalScore = sortValues(healthy, health -> health.scoreNanos)[(healthy.size() - 1) / 2];
+    if (nowNanos - nextChangeNanos < 0
+        || typicalScore > SLOW_SCORE_NANOS / 4
+        || workers.size() - healthy.size() >= workers.size() / 2) {
+      return;
+    }
+    healthy.stream()
+        .filter(health -> health.isLate() && isDispensable.test(health))
+        .max(Comparator.comparingLong(Health::getMeanNanos))
+        .ifPresent(
+            health -> {
+              health.isSlow = true;
+              health.probation.beginPeriod(nowNanos);
+              nextChangeNanos = nowNanos + MIN_CHANGE_INTERVAL_NANOS;
+            });
+  }
+
+  private static long[] sortValues(List<Health> workers, ToLongFunction<Health> getValue) {
+    long[] values = workers.stream().mapToLong(getValue).toArray();
+    Arrays.sort(values);
+    return values;
+  }
+}

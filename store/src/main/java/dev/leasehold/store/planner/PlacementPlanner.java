@@ -1,0 +1,332 @@
+package dev.leasehold.store.planner;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.leasehold.store.planner.ExecutorState.CostlyObject;
+import dev.leasehold.store.planner.ExecutorState.Trend;
+import dev.leasehold.store.planner.PlacementPlan.Allowance;
+import dev.leasehold.store.planner.PlacementPlan.ObjectMove;
+import dev.leasehold.store.planner.PlacementPlan.Transfer;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides where a shard's objects run, as a pure function of its executors' states. It is a policy;
+ * no promise depends on it. See journal/decisions/execution/placement-planner.md.
+ *
+ * <p>It evens out the executors' pressure (see {@link ExecutorModel}). The <em>level</em> is the
+ * lowest pressure at which all ordinary objects fit. Costly objects move one by one, from executors
+ * that they alone put above the level. Ordinary ones move in bulk, once an executor is outside the
+ * tolerance even by the most favorable estimate of its load. Objects that follow their peers stay
+ * within a narrower range, so that no move undoes another.
+ */
+public final class PlacementPlanner {
+  private static final double TOLERANCE = 0.15;
+  private static final double PEER_TOLERANCE = 0.1;
+  private static final double CONVERGED_TOLERANCE = 0.02;
+
+  /** Differences of this many objects never justify a move. */
+  private static final int TOLERATED_OBJECT_COUNT = 2;
+
+  // Per round, as shares of the mean object count. At two rounds a second, a new executor gets its
+  // share over 17 s, in which it compiles its code.
+  private static final double MAX_INFLOW_SHARE = 0.03;
+  private static final double MAX_OUTFLOW_SHARE = 0.1;
+  private static final int MIN_QUOTA = 50;
+
+  // The cost of moving a costly object, in pressure: its pause, the noise in the measurements, and
+  // the destination's time to load it.
+  private static final double MIN_MOVE_COST = 0.05;
+  private static final double RELATIVE_MOVE_COST = 0.2;
+  private static final double MOVE_COST_PER_BYTE = 0.1 / (1 << 30);
+
+  /** Ordinary objects can make room, so their load only breaks ties between destinations. */
+  private static final double ORDINARY_LOAD_WEIGHT = 0.25;
+
+  /** Keeps the leaders of different shards from choosing the same destination. */
+  private static final double MAX_TIE_BREAK = 0.03;
+
+  private static final int BISECTION_COUNT = 24;
+
+  private final int shardId;
+  private final List<ExecutorModel> models = new ArrayList<>();
+  private final double objectCount;
+  private final double meanCount;
+
+  private PlacementPlanner(int shardId, List<ExecutorState> executors, long unownedCount) {
+    this.shardId = shardId;
+    double ownedCount = sum(executors, ExecutorState::objectCount);
+    objectCount = ownedCount + unownedCount;
+    meanCount = objectCount / Math.max(1, executors.size());
+    Map<String, ExecutorModel.Heap> heaps = createHeaps(executors);
+    double dampedCount = LoadEstimator.dampCount(ownedCount, objectCount);
+    ExecutorModel.Means means =
+        new ExecutorModel.Means(
+            meanCount,
+            sum(executors, executor -> executor.load().mean()) / dampedCount,
+            heaps.values().stream().mapToLong(heap -> heap.ordinaryBytes).sum() / dampedCount);
+    double[] loadsPerObject =
+        executors.stream()
+            .mapToDouble(ExecutorState::loadPerObject)
+            .filter(load -> load > 0)
+            .sorted()
+            .toArray();
+    double typicalLoad = loadsPerObject.length == 0 ? 0 : loadsPerObject[loadsPerObject.length / 2];
+    for (ExecutorState executor : executors) {
+      models.add(
+          new ExecutorModel(
+              models.size(),
+              executor,
+              requireNonNull(heaps.get(executor.workerName())),
+              means,
+              typicalLoad));
+    }
+  }
+
+  /**
+   * Plans one round. Callable from any thread.
+   *
+   * @param unownedCount the objects that {@code executors} will get from elsewhere
+   */
+  public static PlacementPlan createPlan(
+      int shardId, List<ExecutorState> executors, long unownedCount) {
+    return new PlacementPlanner(shardId, executors, unownedCount).planRound();
+  }
+
+  private static double sum(
+      List<ExecutorState> executors, ToDoubleFunction<ExecutorState> getValue) {
+    return executors.stream().mapToDouble(getValue).sum();
+  }
+
+  private static Map<String, ExecutorModel.Heap> createHeaps(List<ExecutorState> executors) {
+    Map<String, ExecutorModel.Heap> heaps = new HashMap<>();
+    for (ExecutorState executor : executors) {
+      ExecutorModel.Heap heap =
+          heaps.computeIfAbsent(executor.workerName(), _ -> new ExecutorModel.Heap());
+      heap.executorCount++;
+      heap.costlyBytes +=
+          executor.costlyObjects().stream().mapToLong(CostlyObject::heapBytes).sum();
+      heap.ordinaryBytes = Math.max(heap.ordinaryBytes, executor.usedBytes());
+    }
+    heaps
+        .values()
+        .forEach(heap -> heap.ordinaryBytes = Math.max(0, heap.ordinaryBytes - heap.costlyBytes));
+    return heaps;
+  }
+
+  private PlacementPlan planRound() {
+    double initialLevel = findLevel();
+    List<ObjectMove> moves = planMoves(initialLevel);
+    double level = moves.isEmpty() ? initialLevel : findLevel();
+    int quota = (int) Math.max(MIN_QUOTA, meanCount * MAX_INFLOW_SHARE);
+    List<Allowance> allowances =
+        models.stream().map(model -> createAllowance(model, level)).toList();
+    return new PlacementPlan(
+        moves,
+        planTransfers(level, allowances, quota),
+        allowances,
+        quota,
+        new SuccessorTable(models.stream().map(model -> model.state).toList(), allowances));
+  }
+
+  private double findLevel() {
+    double low = 0;
+    double high = ExecutorModel.COUNT_PRESSURE;
+    while (!models.isEmpty() && !fitsBelow(high)) {
+      low = high;
+      high *= 2;
+    }
+    for (int count = 0; count < BISECTION_COUNT && low > 0; count++) {
+      double middle = (low + high) / 2;
+      if (fitsBelow(middle)) {
+        high = middle;
+      } else {
+        low = middle;
+      }
+    }
+    return high;
+  }
+
+  private boolean fitsBelow(double level) {
+    double capacity = 0;
+    for (ExecutorModel model : models) {
+      capacity += computeTarget(model, level);
+    }
+    // Rounding must not raise the level of executors that are all equal.
+    return capacity >= Math.max(1, objectCount) - 1e-3;
+  }
+
+  private static double computeTarget(ExecutorModel model, double level) {
+    return model.computeCapacity(level, model.state.load().mean());
+  }
+
+  private List<ObjectMove> planMoves(double level) {
+    List<ObjectMove> moves = new ArrayList<>();
+    for (ExecutorModel source : models) {
+      for (CostlyObject object : List.copyOf(source.costlyObjects)) {
+        ExecutorModel destination =
+            object.isMovable() ? findDestination(object, source, level) : null;
+        if (destination != null) {
+          destination.takeObject(object, source);
+          moves.add(new ObjectMove(object.objectId(), source.index, destination.index));
+        }
+      }
+    }
+    return moves;
+  }
+
+  /** Returns the best executor on which {@code object} would be under clearly less pressure. */
+  private @Nullable ExecutorModel findDestination(
+      CostlyObject object, ExecutorModel source, double level) {
+    // An object relieves only the resource that it uses.
+    boolean isForLoad = object.load() >= CostTracker.MIN_LOAD / 2;
+    boolean isForMemory = source.getMemoryPressure(object) >= CostTracker.MIN_LOAD / 2;
+    double pressure =
+        Math.max(isForLoad ? source.getFixedLoad() : 0, isForMemory ? source.getFixedMemory() : 0);
+    if (pressure <= level * (1 + TOLERANCE)) {
+      return null;
+    }
+    double maxPressure =
+        pressure
+            - Math.max(MIN_MOVE_COST, pressure * RELATIVE_MOVE_COST)
+            - object.heapBytes() * MOVE_COST_PER_BYTE;
+    ExecutorModel best = null;
+    double bestRank = Double.MAX_VALUE;
+    for (ExecutorModel model : models) {
+      double newPressure =
+          Math.max(
+              isForLoad ? model.predictFixedLoad(object, source) : 0,
+              model.predictFixedMemory(object, source));
+      double rank =
+          newPressure + ORDINARY_LOAD_WEIGHT * model.state.load().mean() + computeTieBreak(model);
+      if (newPressure < maxPressure
+          && rank < bestRank
+          && !model.equals(source)
+          && model.state.load().isReliable()
+          && (source.isMemoryShort() || !model.state.load().isSaturated())) {
+        best = model;
+        bestRank = rank;
+      }
+    }
+    return best;
+  }
+
+  private double computeTieBreak(ExecutorModel model) {
+    long hash = HashCommon.murmurHash3(((long) shardId << Integer.SIZE) + model.state.id());
+    return MAX_TIE_BREAK * (hash >>> 11) * 0x1p-53;
+  }
+
+  private Allowance createAllowance(ExecutorModel model, double level) {
+    ExecutorState.Load load = model.state.load();
+    double peerLevel = level * (1 + PEER_TOLERANCE);
+    boolean isFull = model.countRoom(peerLevel, load.low()) <= 0;
+    return new Allowance(
+        isFull ? 0 : computeTarget(model, level) / Math.max(1, meanCount),
+        model.computeCapacity(level * (1 - PEER_TOLERANCE), load.high()),
+        model.computeCapacity(peerLevel, load.low()),
+        (peerLevel - model.getLoad()) / 2,
+        model.getLoad(),
+        findTrend(model, level));
+  }
+
+  private static Trend findTrend(ExecutorModel model, double level) {
+    ExecutorState state = model.state;
+    int count = state.objectCount();
+    double maxCount = model.computeCapacity(level * (1 + TOLERANCE), state.load().low());
+    double minCount = model.computeCapacity(level * (1 - TOLERANCE), state.load().high());
+    if (count > maxCount + (maxCount > 0 ? TOLERATED_OBJECT_COUNT : 0)
+        || (state.trend() == Trend.SHEDDING
+            && count - 1 >= computeTarget(model, level * (1 + CONVERGED_TOLERANCE)))) {
+      return Trend.SHEDDING;
+    }
+    return (state.mayFill()
+                && state.load().isReliable()
+                && count < minCount - TOLERATED_OBJECT_COUNT)
+            || (state.trend() == Trend.FILLING
+                && count + 1 <= computeTarget(model, level * (1 - CONVERGED_TOLERANCE)))
+        ? Trend.FILLING
+        : Trend.STEADY;
+  }
+
+  /** The objects that one executor gives or takes in this round. */
+  private static final class Offer {
+    final int index;
+    final double distance;
+    final boolean isUrgent;
+    int remainingCount;
+
+    Offer(int index, double distance, int maxCount, boolean isUrgent) {
+      this.index = index;
+      this.distance = distance;
+      this.isUrgent = isUrgent;
+      remainingCount = (int) Math.min(maxCount, Math.ceil(distance - 1e-3));
+    }
+  }
+
+  /** Pairs the executors that are furthest above and below their targets. */
+  private List<Transfer> planTransfers(double level, List<Allowance> allowances, int quota) {
+    int maxOutflow = (int) Math.max(2 * MIN_QUOTA, meanCount * MAX_OUTFLOW_SHARE);
+    // A saturated executor gains nothing from more work, however overloaded the others are.
+    boolean isMemoryShort = models.stream().anyMatch(ExecutorModel::isMemoryShort);
+    List<Offer> surpluses = new ArrayList<>();
+    List<Offer> deficits = new ArrayList<>();
+    for (ExecutorModel model : models) {
+      double excess = model.state.objectCount() - computeTarget(model, level);
+      Trend trend = allowances.get(model.index).trend();
+      if (excess > 0) {
+        // The demand behind a saturation is unknown, and could saturate the destination instead.
+        int maxCount =
+            model.state.load().isSaturated()
+                ? (int) Math.min(maxOutflow, Math.ceil(excess / 2))
+                : maxOutflow;
+        surpluses.add(new Offer(model.index, excess, maxCount, trend == Trend.SHEDDING));
+      } else if (isMemoryShort || !model.state.load().isSaturated()) {
+        deficits.add(new Offer(model.index, -excess, quota, trend == Trend.FILLING));
+      }
+    }
+    ArrayDeque<Offer> sources = sortOffers(surpluses);
+    ArrayDeque<Offer> destinations = sortOffers(deficits);
+    List<Transfer> transfers = new ArrayList<>();
+    while (!sources.isEmpty()
+        && !destinations.isEmpty()
+        && (sources.getFirst().isUrgent || destinations.getFirst().isUrgent)) {
+      Offer source = sources.getFirst();
+      Offer destination = destinations.getFirst();
+      int count = Math.min(source.remainingCount, destination.remainingCount);
+      transfers.add(
+          new Transfer(
+              source.index,
+              destination.index,
+              count,
+              models.get(source.index).estimateLoad(count)));
+      spendOffer(sources, count);
+      spendOffer(destinations, count);
+    }
+    return transfers;
+  }
+
+  private static ArrayDeque<Offer> sortOffers(List<Offer> offers) {
+    return new ArrayDeque<>(
+        offers.stream()
+            .filter(offer -> offer.remainingCount > 0)
+            .sorted(
+                Comparator.<Offer, Boolean>comparing(offer -> offer.isUrgent)
+                    .thenComparingDouble(offer -> offer.distance)
+                    .reversed())
+            .toList());
+  }
+
+  private static void spendOffer(ArrayDeque<Offer> offers, int count) {
+    offers.getFirst().remainingCount -= count;
+    if (offers.getFirst().remainingCount == 0) {
+      offers.removeFirst();
+    }
+  }
+}
