@@ -15,9 +15,10 @@ import java.util.Set;
 /** The ways in which a worker or gateway process reaches the store. */
 final class StoreConnections {
   /**
-   * How often a busy gateway serves its clients. See journal/decisions/execution/wake-up-pacing.md.
+   * A gateway thread serves its clients once per frame period, and at least this often. See
+   * journal/decisions/execution/wake-up-pacing.md.
    */
-  private static final Duration WAKE_UP_INTERVAL = Duration.ofMillis(2);
+  private static final Duration MAX_WAKE_UP_INTERVAL = Duration.ofMillis(2);
 
   final NettyNetwork network;
   final List<String> addresses;
@@ -29,9 +30,7 @@ final class StoreConnections {
   StoreConnections(NodeOptions node) throws IOException {
     network = node.createNetwork();
     addresses = List.copyOf(node.stores.values());
-    dataNetwork =
-        new ClockedNetwork(
-            network.selectService(ClockedNetwork.SERVICE_ID), new NettyEventLoop("store-link"));
+    dataNetwork = new ClockedNetwork(network.selectService(ClockedNetwork.SERVICE_ID));
     leaseNetwork = network.selectService(NettyNetwork.LEASE_SERVICE_ID);
     ClusterRouter controlRouter = createRouter("control", network);
     controlRouter.selectGroups(Set.of(Frame.CONTROL_GROUP_ID));
@@ -47,6 +46,6 @@ final class StoreConnections {
   /** Returns a router that has not been started, on a new thread. */
   ClusterRouter createRouter(String threadName, Network routerNetwork) {
     return new ClusterRouter(
-        new NettyEventLoop(threadName, WAKE_UP_INTERVAL), routerNetwork, addresses);
+        new NettyEventLoop(threadName, MAX_WAKE_UP_INTERVAL), routerNetwork, addresses);
   }
 }

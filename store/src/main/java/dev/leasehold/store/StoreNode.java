@@ -283,7 +283,7 @@ public final class StoreNode implements AutoCloseable {
         Supplier<Connection.Listener> listeners = servers.get(index)::createListener;
         yield new NettyNetwork.Service(
             loop,
-            isClocked ? () -> new ClockedAcceptor(loop, frameClock, listeners) : listeners,
+            isClocked ? () -> new ClockedAcceptor(loop, frameClock, listeners.get()) : listeners,
             inputBudget);
       }
       case NettyNetwork.LEASE_SERVICE_ID ->

@@ -20,6 +20,19 @@ public interface EventLoop extends Executor {
   /** Returns the wall-clock time, which may jump. */
   long getTimeMillis();
 
+  /**
+   * Returns an estimate of the time for which the input that is being handled has waited for the
+   * loop's other work. Callable only on the loop.
+   */
+  default long getInputDelayNanos() {
+    return 0;
+  }
+
+  /**
+   * Lets a loop that is woken by many sockets sleep this long between polls. Callable only on it.
+   */
+  default void suggestWakeUpInterval(long intervalNanos) {}
+
   interface Cancellable {
     void cancel();
   }

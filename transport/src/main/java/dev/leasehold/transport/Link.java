@@ -31,6 +31,11 @@ public interface Link {
     return 0;
   }
 
+  /** See {@link Connection#getPeriodNanos}. */
+  default long getPeriodNanos() {
+    return 0;
+  }
+
   /** See {@link Connection#isPeerCongested}. */
   default boolean isPeerCongested() {
     return false;

@@ -11,25 +11,18 @@ class PacerTest {
   private long nowNanos;
 
   @Test
-  void allowsOneBatchPerIntervalWhileWaitingCollectsItems() {
-    countWaits(50);
-    assertThat(countWaits(50)).isEqualTo(1000);
-  }
-
-  @Test
-  void rarelyDelaysSequentialCallerAfterBusyPeriod() {
-    countWaits(50);
-    assertThat(countWaits(1)).isBetween(50L, 65L);
+  void allowsABurstAndThenOneBatchPerInterval() {
+    assertThat(countWaits()).isEqualTo(980);
+    assertThat(countWaits()).isEqualTo(1000);
   }
 
   /** Sends 1,000 batches as fast as they are allowed. */
-  private long countWaits(int itemsPerWait) {
+  private long countWaits() {
     long startNanos = nowNanos;
     for (int count = 0; count < 1000; count++) {
       long delayNanos = pacer.getDelayNanos(nowNanos);
       if (delayNanos > 0) {
         nowNanos += delayNanos;
-        pacer.recordWait(itemsPerWait, nowNanos);
       }
       pacer.countBatch(nowNanos);
     }

@@ -35,7 +35,7 @@ final class SyntheticFleet implements AutoCloseable {
     var worker =
         new SyntheticWorker(
             "synthetic-" + (workers.size() + 1),
-            new ClusterRouter(dataLoop, createDataNetwork(dataLoop), stores.addresses()),
+            new ClusterRouter(dataLoop, createDataNetwork(), stores.addresses()),
             new SyntheticRenewer(
                 new ClusterRouter(
                     leaseLoop,
@@ -68,8 +68,8 @@ final class SyntheticFleet implements AutoCloseable {
   }
 
   /** Returns the network for one worker's batches and deliveries. */
-  private Network createDataNetwork(NettyEventLoop loop) {
-    return new ClockedNetwork(stores.network().selectService(ClockedNetwork.SERVICE_ID), loop);
+  private Network createDataNetwork() {
+    return new ClockedNetwork(stores.network().selectService(ClockedNetwork.SERVICE_ID));
   }
 
   private NettyEventLoop createLoop(String threadName) {

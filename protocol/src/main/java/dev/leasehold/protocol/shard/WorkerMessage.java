@@ -125,9 +125,8 @@ public sealed interface WorkerMessage extends Message {
   }
 
   /**
-   * Lease loop to leader, on a link of the data connection, while a {@link Renew} is unanswered.
-   * The leader answers at once with one {@link Renewed}, which lists no registration if it could
-   * renew none.
+   * Lease loop to leader, on a second connection, while a {@link Renew} is unanswered. The leader
+   * answers at once with one {@link Renewed}, which lists no registration if it could renew none.
    */
   @Tag(27)
   record FallbackRenew(Renew renewal) implements WorkerMessage {}

@@ -21,6 +21,14 @@ public interface ReplicatedLog {
   }
 
   /**
+   * Returns false if every proposal is on the local disk. Otherwise {@code callback} runs after the
+   * next write, unless a later call replaces it.
+   */
+  default boolean awaitWrites(Runnable callback) {
+    return false;
+  }
+
+  /**
    * Runs {@code callback} once a quorum has confirmed, after this call began, that the term is
    * current. Otherwise the term ends.
    */

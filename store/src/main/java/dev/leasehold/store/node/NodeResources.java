@@ -6,7 +6,6 @@ import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.store.storage.DatabaseOptions;
 import dev.leasehold.transport.netty.NettyEventLoop;
 import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,9 +25,6 @@ import org.slf4j.LoggerFactory;
 /** The threads and caches that a store node's replicas share. */
 public final class NodeResources implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeResources.class);
-
-  // See journal/decisions/execution/wake-up-pacing.md.
-  private static final Duration CLIENT_WAKE_UP_INTERVAL = Duration.ofNanos(300_000);
 
   /** This many parse and encode more than a sequencer can apply. */
   private static final int CLIENT_LOOPS_PER_SHARD = 6;
@@ -101,10 +97,7 @@ public final class NodeResources implements AutoCloseable {
     controlLoop = new NettyEventLoop("store-control", errorHandler);
     clientLoops =
         IntStream.range(0, Math.clamp(processorCount / 2, 1, CLIENT_LOOPS_PER_SHARD * shardCount))
-            .mapToObj(
-                index ->
-                    new NettyEventLoop(
-                        "store-clients-" + index, CLIENT_WAKE_UP_INTERVAL, clientErrorHandler))
+            .mapToObj(index -> new NettyEventLoop("store-clients-" + index, clientErrorHandler))
             .toList();
     // Every message to another shard waits for one of these threads, as it does for the sequencer.
     channelLoops =

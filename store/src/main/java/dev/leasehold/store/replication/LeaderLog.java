@@ -14,8 +14,10 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One period of leadership. Its methods run on the group's loop. */
 final class LeaderLog implements ReplicatedLog {
@@ -45,6 +47,7 @@ final class LeaderLog implements ReplicatedLog {
   private final AtomicInteger compressingCount = new AtomicInteger();
   private final Queue<Runnable> confirmationCallbacks = new ArrayDeque<>();
 
+  private final AtomicReference<@Nullable Runnable> writeCallback = new AtomicReference<>();
   private long confirmedCount;
   private boolean isConfirming;
   private boolean isChangingConfiguration;
@@ -78,6 +81,7 @@ final class LeaderLog implements ReplicatedLog {
     this.node = node;
     this.term = term;
     this.lastProposedIndex = node.getLastLogIndex();
+    files.logStorage.setAppendListener(this::reportWrite);
   }
 
   long getTerm() {
@@ -110,6 +114,29 @@ final class LeaderLog implements ReplicatedLog {
           compressAndSubmit(encoder.get());
           compressingCount.decrementAndGet();
         });
+  }
+
+  @Override
+  public boolean awaitWrites(Runnable callback) {
+    // The callback is set first, so that it cannot miss a write that ends after the check.
+    writeCallback.set(callback);
+    boolean isWriting = hasUnwrittenProposals();
+    if (!isWriting) {
+      writeCallback.set(null);
+    }
+    return isWriting;
+  }
+
+  private synchronized boolean hasUnwrittenProposals() {
+    return compressingCount.get() > 0 || lastProposedIndex > files.log.getLastIndex();
+  }
+
+  /** Runs on JRaft's disk thread. */
+  private void reportWrite() {
+    Runnable callback = writeCallback.getAndSet(null);
+    if (callback != null) {
+      executor.execute(callback);
+    }
   }
 
   private void compressAndSubmit(byte[] entry) {

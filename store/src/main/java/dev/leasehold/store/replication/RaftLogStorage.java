@@ -33,6 +33,7 @@ final class RaftLogStorage implements LogStorage {
   private final NavigableMap<Long, LogEntry> configurations = new ConcurrentSkipListMap<>();
 
   private volatile boolean hasFailed;
+  private volatile Runnable appendListener = () -> {};
 
   private interface Modification {
     void run() throws IOException;
@@ -51,6 +52,11 @@ final class RaftLogStorage implements LogStorage {
    */
   boolean hasFailed() {
     return hasFailed;
+  }
+
+  /** {@code listener} runs on the writing thread after each sync. */
+  void setAppendListener(Runnable listener) {
+    appendListener = listener;
   }
 
   boolean hasDataEntries() {
@@ -139,7 +145,9 @@ final class RaftLogStorage implements LogStorage {
         }
       }
     }
-    return modifyLog(() -> log.appendRecords(records)) ? records.size() : 0;
+    boolean isAppended = modifyLog(() -> log.appendRecords(records));
+    appendListener.run();
+    return isAppended ? records.size() : 0;
   }
 
   @Override

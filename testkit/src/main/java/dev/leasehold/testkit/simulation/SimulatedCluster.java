@@ -280,8 +280,7 @@ public final class SimulatedCluster {
       Network dataNetwork =
           new ClockedNetwork(
               (address, loop, listener) ->
-                  network.connect(address + CLOCKED_SUFFIX, loop, listener),
-              process);
+                  network.connect(address + CLOCKED_SUFFIX, loop, listener));
       Function<EventLoop, ClusterRouter> dataRouterFactory =
           loop -> new ClusterRouter(loop, dataNetwork, storeNames);
       if (name.startsWith(GATEWAY_PREFIX)) {

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedGroup {
   private static final long CHECK_INTERVAL_NANOS = 100 * Scheduler.MILLISECOND;
 
+  private static final long LOCAL_WRITE_NANOS = Scheduler.MILLISECOND;
+
   private final Scheduler scheduler;
   private final SimulatedNetwork network;
   private final RandomGenerator random;
@@ -36,6 +38,10 @@ final class SimulatedGroup {
 
   private SimulatedReplica.DiskImage initialImage = SimulatedReplica.DiskImage.EMPTY;
   private @Nullable Term current;
+
+  /** Has asked another replica to take over, and leads the next term only if none can. */
+  private @Nullable SimulatedReplica resignedLeader;
+
   private long termNumber;
   private long commitDelayNanos;
   long maxEntryBytes = Long.MAX_VALUE;
@@ -191,6 +197,10 @@ final class SimulatedGroup {
     if (candidates.isEmpty()) {
       return;
     }
+    if (candidates.size() > 1) {
+      candidates = candidates.stream().filter(replica -> !replica.equals(resignedLeader)).toList();
+    }
+    resignedLeader = null;
     SimulatedReplica leader = candidates.get(random.nextInt(candidates.size()));
     leader.applyEntries(committedEntries.size());
     servingReplicas.add(leader);
@@ -221,6 +231,9 @@ final class SimulatedGroup {
     private final SimulatedReplica leader;
     private final ArrayDeque<byte[]> proposals = new ArrayDeque<>();
 
+    private long writeEndNanos;
+    private boolean isAwaitingWrite;
+
     Term(SimulatedReplica leader) {
       this.leader = leader;
     }
@@ -231,6 +244,7 @@ final class SimulatedGroup {
       if (equals(current)) {
         proposalListener.accept(entry);
       }
+      writeEndNanos = scheduler.getNanoTime() + LOCAL_WRITE_NANOS;
       awaitQuorum(
           commitDelayNanos + drawRoundTripNanos(),
           () -> {
@@ -238,6 +252,21 @@ final class SimulatedGroup {
             committedEntries.add(proposals.remove());
             leader.applyEntries(committedEntries.size());
           });
+    }
+
+    @Override
+    public boolean awaitWrites(Runnable callback) {
+      long delayNanos = writeEndNanos - scheduler.getNanoTime();
+      if (delayNanos > 0 && !isAwaitingWrite) {
+        isAwaitingWrite = true;
+        leader.process.schedule(
+            delayNanos,
+            () -> {
+              isAwaitingWrite = false;
+              callback.run();
+            });
+      }
+      return delayNanos > 0;
     }
 
     @Override
@@ -263,6 +292,7 @@ final class SimulatedGroup {
     @Override
     public void transferLeadership() {
       if (equals(current)) {
+        resignedLeader = leader;
         deposeLeader(Scheduler.MILLISECOND);
       }
     }

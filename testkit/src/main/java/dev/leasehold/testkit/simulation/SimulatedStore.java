@@ -37,7 +37,7 @@ final class SimulatedStore {
     cluster.network.listen(
         process.name + SimulatedCluster.CLOCKED_SUFFIX,
         process,
-        () -> new ClockedAcceptor(process, clock, server::createListener));
+        () -> new ClockedAcceptor(process, clock, server.createListener()));
     cluster.network.listen(process.name, process, server::createListener);
   }
 

@@ -11,11 +11,13 @@ import java.util.concurrent.atomic.AtomicBoolean;
 final class SimulatedThread implements EventLoop {
   final SimulatedProcess process;
 
-  private final ArrayDeque<Runnable> waitingTasks = new ArrayDeque<>();
+  private final ArrayDeque<WaitingTask> waitingTasks = new ArrayDeque<>();
   private Runnable stepListener = () -> {};
   private Runnable clockListener = () -> {};
   private long turnCostNanos;
   private long busyUntilNanos;
+
+  private record WaitingTask(Runnable task, long arrivalNanos) {}
 
   SimulatedThread(SimulatedProcess process) {
     this.process = process;
@@ -49,7 +51,7 @@ final class SimulatedThread implements EventLoop {
   void runTask(Runnable task) {
     process.runTask(
         () -> {
-          waitingTasks.add(task);
+          waitingTasks.add(new WaitingTask(task, process.getNanoTime()));
           if (waitingTasks.size() == 1) {
             runWaitingTasks();
           }
@@ -89,6 +91,11 @@ final class SimulatedThread implements EventLoop {
     return timeMillis;
   }
 
+  @Override
+  public long getInputDelayNanos() {
+    return process.getNanoTime() - waitingTasks.getFirst().arrivalNanos();
+  }
+
   private long getBusyNanos() {
     return Math.max(0, busyUntilNanos - process.getNanoTime());
   }
@@ -99,8 +106,11 @@ final class SimulatedThread implements EventLoop {
         process.schedule(getBusyNanos(), this::runWaitingTasks);
         return;
       }
-      waitingTasks.getFirst().run();
-      waitingTasks.removeFirst();
+      try {
+        waitingTasks.getFirst().task().run();
+      } finally {
+        waitingTasks.removeFirst();
+      }
       stepListener.run();
     }
   }

@@ -24,19 +24,19 @@ class ClockedConnectionTest {
       new SimulatedNetwork(scheduler, new SplittableRandom(1), 200_000);
   private final SimulatedProcess store = new SimulatedProcess("store", scheduler, -7L << 40);
   private final SimulatedProcess sequencer = new SimulatedProcess("sequencer", scheduler, 0);
-  private final ClockedNetwork worker =
-      new ClockedNetwork(network, new SimulatedProcess("worker", scheduler, 0));
+  private final ClockedNetwork worker = new ClockedNetwork(network);
   private final FrameClock clock = new FrameClock(store::getNanoTime);
   private final List<Endpoint> accepted = new ArrayList<>();
-  private final Stream first;
-  private final Stream second;
+  private final Ends first;
+
   private boolean isLeading = true;
 
-  private record Stream(SimulatedProcess loop, Endpoint client, Endpoint server) {}
+  private record Ends(SimulatedThread loop, Endpoint client, Endpoint server) {}
 
   private static final class Endpoint implements Connection.Listener, FrameSource {
     Connection connection;
     int receivedCount;
+    int otherShardCount;
     int unsentCount;
     int closeCount;
     boolean isBusy;
@@ -49,7 +49,11 @@ class ClockedConnectionTest {
 
     @Override
     public void onFrame(byte[] frame) {
-      receivedCount++;
+      if (frame[0] == OTHER_SHARD_ID) {
+        otherShardCount++;
+      } else {
+        receivedCount++;
+      }
     }
 
     @Override
@@ -83,9 +87,8 @@ class ClockedConnectionTest {
   ClockedConnectionTest() {
     clock.addSequencer(SHARD_ID, sequencer, () -> isLeading);
     clock.addSequencer(OTHER_SHARD_ID, store, () -> true);
-    network.listen("store", store, () -> new ClockedAcceptor(store, clock, this::acceptStream));
-    first = openStream();
-    second = openStream();
+    network.listen("store", store, () -> new ClockedAcceptor(store, clock, acceptConnection()));
+    first = openConnection();
   }
 
   @Test
@@ -151,19 +154,21 @@ class ClockedConnectionTest {
 
   @Test
   void stalledSequencerDelaysNoOtherShardOfTheConnection() {
-    second.client.shardId = OTHER_SHARD_ID;
+    Endpoint otherSource = new Endpoint();
+    otherSource.connection = first.client.connection;
+    otherSource.shardId = OTHER_SHARD_ID;
     Runnable sendToBoth =
         () -> {
           first.client.queueMessage();
-          second.client.queueMessage();
+          otherSource.queueMessage();
         };
     sequencer.pause();
     repeatAction(500, 1_000, sendToBoth);
     int stalledCount = first.server.receivedCount;
     repeatAction(2_500, 1_000, sendToBoth);
     runOneSecond();
-    assertThat(second.server.receivedCount).as("messages to the other shard").isEqualTo(3_000);
-    assertThat(second.client.connection.isPeerCongested(OTHER_SHARD_ID)).isFalse();
+    assertThat(first.server.otherShardCount).as("messages to the other shard").isEqualTo(3_000);
+    assertThat(first.client.connection.isPeerCongested(OTHER_SHARD_ID)).isFalse();
     assertThat(first.server.receivedCount)
         .as("messages to the stalled shard")
         .isEqualTo(stalledCount);
@@ -175,18 +180,16 @@ class ClockedConnectionTest {
 
   @Test
   void stalledSequencerDoesNotLengthenThePeriodOfAnotherShard() {
-    List<Stream> streams = new ArrayList<>();
+    List<Ends> connections = new ArrayList<>();
     for (int index = 0; index < 40; index++) {
-      streams.add(
-          openStream(
-              new ClockedNetwork(network, new SimulatedProcess("worker-" + index, scheduler, 0))));
+      connections.add(openConnection());
     }
     Runnable exchangeMessages =
         () -> {
-          for (Stream stream : streams) {
-            stream.client.connection.send(MESSAGE);
-            stream.client.connection.send(new byte[] {OTHER_SHARD_ID});
-            stream.server.queueMessage();
+          for (Ends ends : connections) {
+            ends.client.connection.send(MESSAGE);
+            ends.client.connection.send(new byte[] {OTHER_SHARD_ID});
+            ends.server.queueMessage();
           }
         };
     sequencer.pause();
@@ -206,10 +209,16 @@ class ClockedConnectionTest {
   }
 
   @Test
-  void periodGrowsUnderLoadAndReturnsToZero() {
-    repeatAction(40_000, 25, first.server::queueMessage);
+  void periodStaysZeroWhileNoFrameWaits() {
+    repeatAction(40_000, 25, this::exchangeMessages);
+    assertThat(clock.getPeriodNanos()).as("period without contention").isLessThan(200_000);
+  }
+
+  @Test
+  void periodGrowsUnderContentionAndReturnsToZero() {
+    exchangeUnderContention(40_000);
     long frameCount = clock.getSentCount();
-    repeatAction(10_000, 25, first.server::queueMessage);
+    exchangeUnderContention(10_000);
     assertThat(clock.getSentCount() - frameCount).as("frames under load").isLessThan(2_500);
 
     repeatAction(20, 1_000_000, first.server::queueMessage);
@@ -218,68 +227,57 @@ class ClockedConnectionTest {
   }
 
   @Test
-  void stalledStreamDelaysNoOtherStream() {
-    repeatAction(40_000, 25, second.server::queueMessage);
-    runOneSecond();
-    first.loop.pause();
-    first.client.queueMessage();
-    second.client.queueMessage();
-    runOneSecond();
-    assertThat(second.server.receivedCount).as("messages of the other stream").isOne();
-
-    first.loop.resume();
-    runOneSecond();
-    assertThat(first.server.receivedCount).isOne();
+  void longTasksOfAClientAreNoCongestion() {
+    repeatAction(10, 1_000, this::exchangeMessages);
+    for (int index = 0; index < 50; index++) {
+      first.loop.execute(() -> first.loop.stallTask(100 * Scheduler.MILLISECOND));
+      repeatAction(1, 1_000, first.server::queueMessage);
+      repeatAction(1, 100_000, () -> first.loop.execute(first.client::queueMessage));
+      assertThat(first.client.connection.isPeerCongested(SHARD_ID))
+          .as("congestion after a long task")
+          .isFalse();
+    }
   }
 
   @Test
   void sendsTheOutputOfASourceThatStaysBusy() {
-    repeatAction(40_000, 25, second.server::queueMessage);
+    exchangeUnderContention(40_000);
     runOneSecond();
+    int receivedCount = first.server.receivedCount;
     first.client.isBusy = true;
     first.client.queueMessage();
     runOneSecond();
-    assertThat(first.server.receivedCount).as("messages of the busy source").isOne();
+    assertThat(first.server.receivedCount - receivedCount)
+        .as("messages of the busy source")
+        .isOne();
   }
 
   @Test
-  void closingAStreamLeavesTheOthersOpen() {
-    first.client.connection.close();
-    first.server.queueMessage();
-    second.server.queueMessage();
-    runOneSecond();
-    assertThat(List.of(first.client.closeCount, first.server.closeCount))
-        .as("closed ends")
-        .containsOnly(1);
-    assertThat(first.client.receivedCount).isZero();
-    assertThat(second.client.receivedCount).isOne();
-
-    second.client.connection.close();
-    Stream third = openStream();
-    third.client.queueMessage();
-    runOneSecond();
-    assertThat(second.server.closeCount).isOne();
-    assertThat(third.server.receivedCount).isOne();
-  }
-
-  @Test
-  void failedSourceOfAWorkerClosesItsStream() {
+  void failedSourceOfAWorkerClosesItsConnection() {
     assertFailedSourceCloses(first.client);
   }
 
   @Test
-  void failedSourceOfAStoreClosesItsStream() {
+  void failedSourceOfAStoreClosesItsConnection() {
     assertFailedSourceCloses(first.server);
   }
 
-  @Test
-  void boundsTheInputOfAStalledStream() {
-    byte[] message = new byte[1 << 20];
-    first.loop.pause();
-    repeatAction(1_000, 10_000, () -> accepted.forEach(server -> server.connection.send(message)));
-    runOneSecond();
-    assertThat(first.server.closeCount).as("closes of the stalled stream").isOne();
-    assertThat(second.client.receivedCount).isEqualTo(1_000);
+  private void exchangeMessages() {
+    first.client.queueMessage();
+    first.server.queueMessage();
+  }
+
+  /** The store's thread has no processor for 1 ms in each 3. */
+  private void exchangeUnderContention(int messageCount) {
+    for (int index = 0; index < messageCount; index++) {
+      if (index % 120 == 0) {
+        store.pause();
+      } else if (index % 120 == 40) {
+        store.resume();
+      }
+      repeatAction(1, 25, this::exchangeMessages);
+    }
+    store.resume();
   }
 
   private void assertFailedSourceCloses(Endpoint endpoint) {
@@ -294,21 +292,17 @@ class ClockedConnectionTest {
         .containsOnly(1);
   }
 
-  private Endpoint acceptStream() {
+  private Endpoint acceptConnection() {
     accepted.add(new Endpoint());
     return accepted.getLast();
   }
 
-  private Stream openStream() {
-    return openStream(worker);
-  }
-
-  private Stream openStream(ClockedNetwork workerNetwork) {
-    SimulatedProcess loop = new SimulatedProcess("stream", scheduler, 0);
+  private Ends openConnection() {
+    SimulatedThread loop = new SimulatedThread(new SimulatedProcess("worker", scheduler, 0));
     Endpoint client = new Endpoint();
-    workerNetwork.connect("store", loop, client);
+    worker.connect("store", loop, client);
     runOneSecond();
-    return new Stream(loop, client, accepted.getLast());
+    return new Ends(loop, client, accepted.getLast());
   }
 
   private void repeatAction(int count, long intervalMicros, Runnable action) {

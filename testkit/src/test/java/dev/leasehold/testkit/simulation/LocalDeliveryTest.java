@@ -163,6 +163,8 @@ class LocalDeliveryTest {
             cluster.waitFor(submitSteps(1, "{'abandon': [%s, %s]}".formatted(slowCall, localCall))))
         .isInstanceOf(ObjectReply.Failure.class);
     assertThat(cluster.getLocalMessageCount()).isEqualTo(2);
+    // The turn of box/9 can commit after the reply.
+    cluster.runFor(Duration.ofMillis(100));
     assertThat(cluster.listObjects(ShardRequest.ObjectFilter.OPEN_WORK))
         .extracting(object -> object.header().objectId())
         .containsExactly("box/9");

@@ -619,24 +619,23 @@ class MutationTest {
       textBlock =
           """
           returnsPermitsToAWorkerThatGetsNoMessages # messages without replies # ClockedAcceptor # ++owedPermitCount >= MIN_OWED_COUNT # ++owedPermitCount < 0
-          withholdsPermitsFromMessagesWithoutASource # messages during the stall # SharedConnection # permitCount--; # ''
+          withholdsPermitsFromMessagesWithoutASource # messages during the stall # ClockedClient # permitCount--; # ''
           withholdsPermitsFromMessagesWithoutASource # messages after the stall # ClockedAcceptor # owedPermitCount = hasPermit ? # owedPermitCount = true ?
-          withholdsPermitsUntilAStalledSequencerResumes # messages after the stall # SharedConnection # stream.hasRequest || # ''
+          withholdsPermitsUntilAStalledSequencerResumes # messages after the stall # ClockedClient # if (hasOutput()) # if (false)
           stalledFollowerWithholdsNoPermit # messages to other shards # ShardPace # isLeading.getAsBoolean() # true
-          requestDuringAFrameGetsTheNextFrame # messages of the second request # ClockedAcceptor # if (hasOutput()) # if (false)
-          sendsTheOutputOfASourceThatStaysBusy # messages of the busy source # SharedConnection # awaitOutput(this); # ''
+          requestDuringAFrameGetsTheNextFrame # messages of the second request # ClockedEndpoint # if (hasOutput()) # if (false)
+          sendsTheOutputOfASourceThatStaysBusy # messages of the busy source # ClockedEndpoint # loop.schedule(delayNanos, sendTask); # ''
           sendsNoFrameWhileIdle # frames while idle # ClockedAcceptor # owedPermitCount - 1 # owedPermitCount
-          periodGrowsUnderLoadAndReturnsToZero # frames under load # ClockedAcceptor # clock.countSentFrame(nowNanos) # 0 * clock.countSentFrame(nowNanos)
+          periodGrowsUnderContentionAndReturnsToZero # frames under load # ClockedAcceptor # clock.countSentFrame(nowNanos) # 0 * clock.countSentFrame(nowNanos)
           stalledSequencerDelaysNoOtherShardOfTheConnection # messages to the other shard # FrameClock # (shards & ~stalledShards) != 0 # stalledShards == 0
           stalledSequencerDelaysNoOtherShardOfTheConnection # messages to the stalled shard # FrameClock # return stalledShards & everUsedShards # return 0
-          stalledSequencerDelaysNoOtherShardOfTheConnection # messages that were held # ClockedAcceptor # isRefreshDue = !isClosed; # ''
+          stalledSequencerDelaysNoOtherShardOfTheConnection # messages that were held # ClockedAcceptor # isRefreshDue = !isClosed(); # ''
           stalledSequencerDoesNotLengthenThePeriodOfAnotherShard # frames in a second # FrameClock # Math.min(periodNanos, pace.getPeriodNanos()) # getPeriodNanos()
-          stalledStreamDelaysNoOtherStream # messages of the other stream # SharedConnection # !isTimerSet # false
-          sendsTheOutputOfASourceThatStaysBusy # messages of the busy source # SharedConnection # loop.getNanoTime() - endNanos < 0 # true
-          closingAStreamLeavesTheOthersOpen # closed ends # SharedConnection # buffer.addOperation(stream.id, FrameHeader.CLOSE); # ''
-          failedSourceOfAWorkerClosesItsStream # closed ends # SharedConnection # writeMessagesOrClose(this) # writeMessages()
-          failedSourceOfAStoreClosesItsStream # closed ends # ClockedAcceptor # writeMessagesOrClose(requireNonNull(connection)) # writeMessages()
-          boundsTheInputOfAStalledStream # closes of the stalled stream # SharedConnection # > MAX_UNDELIVERED_BYTES # < 0
+          sendsTheOutputOfASourceThatStaysBusy # messages of the busy source # ClockedClient # nowNanos - deadlineNanos < 0 # true
+          failedSourceOfAWorkerClosesItsConnection # closed ends # ClockedEndpoint # writeMessagesOrClose(this) # writeMessages()
+          failedSourceOfAStoreClosesItsConnection # closed ends # ClockedEndpoint # writeMessagesOrClose(this) # writeMessages()
+          periodStaysZeroWhileNoFrameWaits # period without contention # ShardPace # (isContended && # (true &&
+          longTasksOfAClientAreNoCongestion # congestion after a long task # ClockedAcceptor # 1000L * header.inputDelayMicros() # 0
           """)
   void detectsDefectOfClockedConnection(
       String testMethod, String expectedMessage, String className, String rule, String defect)

@@ -47,6 +47,8 @@ class RecoveredSessionTest extends SessionTestBase {
     PLAYERS.forEach(this::countSessions);
     var survivor = new SimulatedBackup(cluster).takeBackup().get(lostShardId);
     var attachments = PLAYERS.stream().map(player -> attach("worker-0", player, "phone")).toList();
+    // An attachment that is still in the other shard's outbox would be sent again, and not be lost.
+    cluster.runFor(Duration.ofSeconds(1));
     if (!losesAttachment) {
       cluster.runFor(Duration.ofMillis(ExecutorLimits.DEFAULT.idleTimeoutMillis() + 1_000));
       survivor = new SimulatedBackup(cluster).takeBackup().get(lostShardId);

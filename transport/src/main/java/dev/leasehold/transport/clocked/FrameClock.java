@@ -15,15 +15,16 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The batching rule of a store node: it sends each worker at most one frame per period, and each
- * frame permits one back. Thread-safe.
+ * The batching rule of a store node: it sends at most one frame per period on each connection, and
+ * each frame permits one back. Thread-safe.
  *
  * <p>A frame costs packets, system calls and wake-ups whatever it holds. A longer period therefore
  * shortens the queues in the network and before the sequencer, but each hop of a call waits for
  * half of it. Keeping the period at a multiple of the queueing delay balances the two without a
  * model of the hardware, and stays small if a delay does not depend on the period. The sum is least
- * at a multiple that grows with the square root of the number of workers. On a nearly idle node the
- * period is 0. See journal/decisions/store/clocked-connection.md.
+ * at a multiple that grows with the square root of the number of connections. While nothing queues,
+ * the period is 0, and so are the intervals of the threads that follow it. See
+ * journal/decisions/store/clocked-connection.md.
  *
  * <p>Each shard that the node leads has its own period, and a connection gets the shortest of those
  * that it uses. Sets of shards are bit masks.

@@ -10,17 +10,27 @@ final class ShardPace {
   /** Up to this rate, frames cost too little to be delayed. */
   private static final int IDLE_FRAMES_PER_SECOND = 4_000;
 
-  /** Above that rate, the period grows to at least this, which is less than a commit takes. */
-  private static final long BUSY_PERIOD_NANOS = 2_000_000;
+  /**
+   * Above that rate, the period grows to at least this while threads compete for processors. Fewer
+   * frames then shorten every run queue by more than the period adds.
+   */
+  private static final long CONTENDED_PERIOD_NANOS = 2_000_000;
+
+  /** A round trip with this queueing delay has waited for a processor. */
+  private static final long CONTENDED_DELAY_NANOS = 500_000;
+
+  /** Threads compete if more than one round trip in this many has waited. */
+  private static final int CONTENDED_ROUND_TRIP_DIVISOR = 16;
 
   private static final long MAX_PERIOD_NANOS = 250_000_000;
   private static final long MAX_SAMPLE_AGE_NANOS = 500_000_000;
   private static final long MIN_STEP_NANOS = 20_000;
 
   /**
-   * Up to this many workers, the period equals the queueing delay. It is three times that at 200.
+   * Up to this many connections, the period equals the queueing delay. It is three times that at
+   * 400.
    */
-  private static final double SMALL_FLEET_SIZE = 22;
+  private static final double SMALL_FLEET_SIZE = 44;
 
   private static final int STEP_DIVISOR = 10;
 
@@ -46,6 +56,9 @@ final class ShardPace {
 
   /** As {@link #delayBalance}, for {@link #CONGESTION_ROUND_TRIP_DELAY_NANOS}. */
   private final LongAdder congestionBalance = new LongAdder();
+
+  /** As {@link #delayBalance}, for {@link #CONTENDED_DELAY_NANOS} and with its weight. */
+  private final LongAdder contentionBalance = new LongAdder();
 
   /** The connections that have sent the shard a message in the current activity interval. */
   private final LongAdder activeCount = new LongAdder();
@@ -93,6 +106,8 @@ final class ShardPace {
   /** {@code delayNanos} is the part of a round trip above the least one of its connection. */
   void countRoundTrip(long delayNanos) {
     delayBalance.add(periodPerDelay * delayNanos > periodNanos ? 1 : -1);
+    contentionBalance.add(
+        delayNanos > CONTENDED_DELAY_NANOS ? CONTENDED_ROUND_TRIP_DIVISOR - 1 : -1);
     congestionBalance.add(delayNanos > CONGESTION_ROUND_TRIP_DELAY_NANOS ? 1 : -1);
   }
 
@@ -115,6 +130,7 @@ final class ShardPace {
     }
     hadLongQueue = hasLongQueue;
     boolean isDelayed = delayBalance.sumThenReset() > 0 || sequencerDelayNanos > periodNanos;
+    boolean isContended = contentionBalance.sumThenReset() > 0;
     boolean isBusy =
         sentCount.sumThenReset() * 1e9 > (double) IDLE_FRAMES_PER_SECOND * elapsedNanos;
     long period = periodNanos;
@@ -123,7 +139,7 @@ final class ShardPace {
     long stepNanos =
         MIN_STEP_NANOS + Math.min(period, FrameClock.UPDATE_INTERVAL_NANOS) / STEP_DIVISOR;
     long stepCount =
-        isBusy && (isDelayed || period < BUSY_PERIOD_NANOS)
+        isBusy && (isDelayed || (isContended && period < CONTENDED_PERIOD_NANOS))
             ? 1
             : -(elapsedNanos / FrameClock.UPDATE_INTERVAL_NANOS);
     periodNanos = Math.clamp(period + stepCount * stepNanos, 0, MAX_PERIOD_NANOS);

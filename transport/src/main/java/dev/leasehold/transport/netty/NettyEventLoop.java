@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyEventLoop.class);
 
-  private final io.netty.channel.EventLoop loop;
+  private final PacedIoLoop loop;
   private final Consumer<Throwable> errorHandler;
 
   /** Creates a loop that logs the exceptions of its tasks and continues. */
@@ -34,28 +34,26 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     this(threadName, Duration.ZERO);
   }
 
-  /** As {@link #NettyEventLoop(String)}; under load it is woken once per {@code wakeUpInterval}. */
-  public NettyEventLoop(String threadName, Duration wakeUpInterval) {
+  /**
+   * As {@link #NettyEventLoop(String)}; it follows {@link #suggestWakeUpInterval} up to a limit.
+   */
+  public NettyEventLoop(String threadName, Duration maxWakeUpInterval) {
     this(
         threadName,
-        wakeUpInterval,
+        maxWakeUpInterval,
+        0,
         error -> LOGGER.error("Uncaught exception on loop {}", threadName, error));
   }
 
   /** Creates a loop that passes the exceptions of tasks and listeners to {@code errorHandler}. */
   public NettyEventLoop(String threadName, Consumer<Throwable> errorHandler) {
-    this(threadName, Duration.ZERO, errorHandler);
-  }
-
-  public NettyEventLoop(
-      String threadName, Duration wakeUpInterval, Consumer<Throwable> errorHandler) {
-    this(threadName, wakeUpInterval, 0, errorHandler);
+    this(threadName, Duration.ZERO, 0, errorHandler);
   }
 
   /** A {@code stackBytes} of 0 selects the JVM's default. */
   public NettyEventLoop(
       String threadName,
-      Duration wakeUpInterval,
+      Duration maxWakeUpInterval,
       long stackBytes,
       Consumer<Throwable> errorHandler) {
     this.errorHandler = errorHandler;
@@ -68,7 +66,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
               }
             },
             Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
-            wakeUpInterval.toNanos());
+            maxWakeUpInterval.toNanos());
   }
 
   public static Class<? extends ServerChannel> getServerChannelClass() {
@@ -106,6 +104,16 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   @Override
   public long getNanoTime() {
     return System.nanoTime();
+  }
+
+  @Override
+  public long getInputDelayNanos() {
+    return loop.getInputDelayNanos();
+  }
+
+  @Override
+  public void suggestWakeUpInterval(long intervalNanos) {
+    loop.setWakeUpInterval(intervalNanos);
   }
 
   @Override

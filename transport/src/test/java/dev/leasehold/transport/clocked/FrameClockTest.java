@@ -15,7 +15,7 @@ class FrameClockTest {
 
   /** Each active connection has a queueing delay of 2 ms, whatever the period. */
   @ParameterizedTest
-  @CsvSource({"22, 0, 2", "22, 176, 2", "198, 0, 6"})
+  @CsvSource({"44, 0, 2", "44, 352, 2", "396, 0, 6"})
   void periodGrowsWithActiveConnectionsOnly(int activeCount, int idleCount, long expectedMillis) {
     clock.addSequencer(0, Runnable::run, () -> true);
     List<FrameClock.Client> clients =

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Streams on threads of their own share one clocked connection with TLS and compression. */
+/** Clocked connections on several threads, with TLS and compression. */
 class ClockedSocketTest {
   private static final int THREAD_COUNT = 3;
   private static final int STREAMS_PER_THREAD = 10;
@@ -53,10 +53,8 @@ class ClockedSocketTest {
         storeLoop,
         _ ->
             new NettyNetwork.Service(
-                storeLoop,
-                () -> new ClockedAcceptor(storeLoop, clock, () -> new Server(sequencer))));
-    ClockedNetwork worker =
-        new ClockedNetwork(network.selectService(ClockedNetwork.SERVICE_ID), createLoop());
+                storeLoop, () -> new ClockedAcceptor(storeLoop, clock, new Server(sequencer))));
+    ClockedNetwork worker = new ClockedNetwork(network.selectService(ClockedNetwork.SERVICE_ID));
     for (int index = 0; index < THREAD_COUNT; index++) {
       NettyEventLoop loop = createLoop();
       new Client(index, client -> worker.connect(address, loop, client)).openNextStream();

@@ -9,12 +9,18 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class PacedIoLoopTest {
   private final NettyEventLoop loop = new NettyEventLoop("paced", Duration.ofMillis(1));
   private final CompletableFuture<Integer> result = new CompletableFuture<>();
   private int taskCount;
+
+  @BeforeEach
+  void setWakeUpInterval() {
+    loop.execute(() -> loop.suggestWakeUpInterval(Long.MAX_VALUE));
+  }
 
   @AfterEach
   void closeLoop() {

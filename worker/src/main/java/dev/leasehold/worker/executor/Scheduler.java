@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * <p>See journal/decisions/execution/executor-scheduling.md.
  *
  * <p>Work runs in slices. Between them, the executor sends what has accumulated and the loop reads
- * its connections.
+ * its connections. A slice ends with the last input of a client, whose result thus waits for no
+ * tick.
  */
 final class Scheduler {
   private static final long SLICE_NANOS = 1_000_000;
@@ -184,7 +185,11 @@ final class Scheduler {
     for (int count = 0;
         count < MAX_VISITS_PER_SLICE && allWork.isPending() && !isSliceOver();
         count++) {
+      boolean hadClientWork = clientWork.isPending();
       allWork.runNext();
+      if (hadClientWork && !clientWork.isPending()) {
+        break;
+      }
     }
     hasNewInputs = false;
     flushOutput.run();

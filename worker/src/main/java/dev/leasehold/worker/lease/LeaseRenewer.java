@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * and the executors' loops must share one monotonic clock.
  *
  * <p>Renewals are a thin stream, in which TCP repeats a lost packet only after a timeout that
- * doubles. While one is unanswered, the following ones are also sent on the data connection. A
+ * doubles. While one is unanswered, the following ones are also sent on a second connection. A
  * lease counts from its renewal's send time, so neither the path nor the order of replies matters.
  */
 public final class LeaseRenewer implements AutoCloseable, HeapUsage.PauseListener {
@@ -94,7 +94,7 @@ public final class LeaseRenewer implements AutoCloseable, HeapUsage.PauseListene
   /**
    * Takes over both routers, which must share one loop and not have been started.
    *
-   * @param fallbackRouter uses the worker's data connections
+   * @param fallbackRouter has connections of its own, to the store's threads for data
    */
   public LeaseRenewer(
       String nodeName,
@@ -361,7 +361,7 @@ public final class LeaseRenewer implements AutoCloseable, HeapUsage.PauseListene
     public void onMessage(int shardId, Message message) {
       if (message instanceof WorkerMessage.Renewed renewed) {
         requireNonNull(fallbackLinks.get(shardId)).isAwaitingReply = false;
-        // The data connection's round trip must not lengthen leases that do not depend on it.
+        // The second connection's round trip must not lengthen leases that do not depend on it.
         if (listRenewed(shardId, renewed).stream()
             .anyMatch(lease -> lease.isExtendedBy(computeDeadline(renewed)))) {
           extendLeases(shardId, renewed);

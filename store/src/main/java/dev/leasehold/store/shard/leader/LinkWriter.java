@@ -108,6 +108,10 @@ final class LinkWriter implements FrameSource {
     return !wasRequested;
   }
 
+  long getPeriodNanos() {
+    return link.getPeriodNanos();
+  }
+
   void requestFrame() {
     link.requestFrame(this);
   }

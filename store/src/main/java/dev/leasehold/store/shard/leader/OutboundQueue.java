@@ -21,12 +21,12 @@ final class OutboundQueue extends LeaderTerm.BufferedOutput {
   private static final int CHUNK_SIZE = 64;
 
   /**
-   * A socket thread that has taken this many items at once polls, and the sequencer need not wake
-   * it.
+   * A socket thread that has taken this many items at once polls twice per frame period, and the
+   * sequencer need not wake it.
    */
   private static final int MIN_POLLING_ITEM_COUNT = 16;
 
-  private static final long POLL_INTERVAL_NANOS = 1_000_000;
+  private static final long MAX_POLL_INTERVAL_NANOS = 1_000_000;
 
   private final Consumer<OutboundQueue> requestFlush;
   private final Reader reader;
@@ -95,6 +95,9 @@ final class OutboundQueue extends LeaderTerm.BufferedOutput {
     private long polledCount;
     private boolean isTaking;
 
+    /** The frame period of a link that has recently had an item. */
+    private long periodNanos;
+
     Reader(EventLoop loop, Chunk firstChunk) {
       this.loop = loop;
       this.firstChunk = firstChunk;
@@ -111,8 +114,8 @@ final class OutboundQueue extends LeaderTerm.BufferedOutput {
       takeItems();
       boolean isBusy = takenCount - polledCount >= MIN_POLLING_ITEM_COUNT;
       polledCount = takenCount;
-      if (isBusy) {
-        loop.schedule(POLL_INTERVAL_NANOS, pollTask);
+      if (isBusy && periodNanos > 0) {
+        loop.schedule(Math.min(periodNanos / 2, MAX_POLL_INTERVAL_NANOS), pollTask);
         return;
       }
       Arrays.fill(firstChunk.references, 0, 2 * ((int) takenCount & (CHUNK_SIZE - 1)), null);
@@ -151,7 +154,10 @@ final class OutboundQueue extends LeaderTerm.BufferedOutput {
 
       firstChunk = chunk;
       takenCount = end;
-      startedWriters.forEach(LinkWriter::requestFrame);
+      for (LinkWriter writer : startedWriters) {
+        periodNanos = writer.getPeriodNanos();
+        writer.requestFrame();
+      }
       isTaking = false;
     }
   }

@@ -32,6 +32,7 @@ class LinkWriterTest {
   private Executor socketThread = frameTasks::add;
   private Runnable sendListener = () -> {};
   private long unsentBytes;
+  private long periodNanos = 2_000_000;
   private boolean isClosed;
   private final Link socketLink =
       new Link() {
@@ -49,6 +50,11 @@ class LinkWriterTest {
         @Override
         public long getUnsentBytes() {
           return unsentBytes;
+        }
+
+        @Override
+        public long getPeriodNanos() {
+          return periodNanos;
         }
 
         @Override
@@ -121,6 +127,18 @@ class LinkWriterTest {
     inlineLoop.timers.removeFirst().run();
     writeFrame();
     assertThat(inlineLoop.timers).isEmpty();
+    assertThat(listResponseCounts()).containsExactly(100, 1);
+  }
+
+  @Test
+  void busyThreadSetsNoTimerWithoutAFramePeriod() {
+    periodNanos = 0;
+    IntStream.range(0, 100).forEach(id -> sendResponse(id, 0));
+    queue.flush();
+    writeFrame();
+    sendResponse(100, 0);
+    queue.flush();
+    writeFrame();
     assertThat(listResponseCounts()).containsExactly(100, 1);
   }
 
