@@ -50,7 +50,7 @@ class TickThrottlingTest {
   void ticksKeepAMinimumRateAndThenCatchUp() {
     callAll("start");
     long startMicros = cluster.getTimeMicros();
-    slowDownSequencer();
+    slowDownSequencer(0);
     cluster.runFor(Duration.ofSeconds(10));
     List<Long> initialCounts = readCounts();
     cluster.runFor(Duration.ofSeconds(10));
@@ -82,7 +82,7 @@ class TickThrottlingTest {
     victims.forEach(cluster::startNode);
     cluster.runFor(Duration.ofMillis(300));
     cluster.sendRequest(0, new ShardRequest.MoveObject("box/1", victims.getFirst()));
-    slowDownSequencer();
+    slowDownSequencer(0);
     cluster.runFor(Duration.ofSeconds(6));
     cluster.killNode(victims.getFirst());
     cluster.sendRequest(0, new ShardRequest.MoveObject("box/1", victims.getLast()));
@@ -99,7 +99,7 @@ class TickThrottlingTest {
   void moveNeedsNoCredit() {
     callAll("start");
     cluster.startNode("worker-1");
-    slowDownSequencer();
+    slowDownSequencer(0);
     cluster.runFor(Duration.ofSeconds(4));
     long startMicros = cluster.getTimeMicros();
 
@@ -114,10 +114,7 @@ class TickThrottlingTest {
   void shardWithoutCreditStopsNoTickOfAnother() {
     cluster = startCluster(2);
     callAll("start");
-    cluster
-        .shards
-        .get(1 - ShardMap.createUniform(2, false).getShardId("box/0"))
-        .addCommitDelay(800 * Scheduler.MILLISECOND);
+    slowDownSequencer(1 - ShardMap.createUniform(2, false).getShardId("box/0"));
     cluster.runFor(Duration.ofSeconds(15));
     List<Long> initialCounts = readCounts();
     cluster.runFor(Duration.ofSeconds(10));
@@ -139,6 +136,19 @@ class TickThrottlingTest {
         .isGreaterThanOrEqualTo(5);
   }
 
+  @Test
+  void slowSyncsStopNoTicks() {
+    callAll("start");
+    cluster.shards.getFirst().addCommitDelay(800 * Scheduler.MILLISECOND);
+    cluster.runFor(Duration.ofSeconds(20));
+    long initialCount = readCounts().stream().mapToLong(Long::longValue).sum();
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(readCounts().stream().mapToLong(Long::longValue).sum() - initialCount)
+        .as("ticks in 10 s")
+        .isGreaterThanOrEqualTo(5 * OBJECT_COUNT);
+  }
+
   private SimulatedCluster startCluster(int shardCount) {
     return new SimulatedCluster(
         1,
@@ -153,9 +163,9 @@ class TickThrottlingTest {
             /* checksState= */ false));
   }
 
-  private void slowDownSequencer() {
+  private void slowDownSequencer(int shardId) {
     isSequencerSlow = true;
-    stallRepeatedly((SimulatedThread) cluster.shards.getFirst().getLeaderHost().getLoop());
+    stallRepeatedly((SimulatedThread) cluster.shards.get(shardId).getLeaderHost().getLoop());
   }
 
   private void stallRepeatedly(SimulatedThread sequencer) {

@@ -19,8 +19,7 @@ final class TickCredit {
   private static final double GROWTH_FACTOR = 1.2;
   private static final double UNUSED_FACTOR = 0.98;
 
-  /** A commit that takes this long counts as congestion, as of a saturated disk. */
-  private static final long MAX_COMMIT_NANOS = 500_000_000;
+  private final CommitDelayProbe delayProbe = new CommitDelayProbe();
 
   /** The records of each uncommitted batch that count, oldest first. */
   private final IntArrayFIFOQueue sealedCounts = new IntArrayFIFOQueue();
@@ -67,7 +66,7 @@ final class TickCredit {
     if (roundBatchCount == 0 || --roundBatchCount > 0) {
       return;
     }
-    if (isCongested || nowNanos - roundStartNanos > MAX_COMMIT_NANOS) {
+    if (isCongested || delayProbe.isDelayedByLoad(nowNanos - roundStartNanos, window, MIN_WINDOW)) {
       window = Math.max(MIN_WINDOW, window * CONGESTION_FACTOR);
     } else if (wasExhausted || window < IDLE_WINDOW) {
       window = window * GROWTH_FACTOR + 1;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.protocol.shard.CallKey;
 import dev.leasehold.protocol.shard.TurnInput;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -15,6 +16,7 @@ class TickCreditTest {
   private final TickCredit credit = new TickCredit();
   private long nowNanos = -1L << 50;
   private long commitNanos = 1_000_000;
+  private long nanosPerTick;
 
   @Test
   void messagesAndCallsUseNoCredit() {
@@ -44,9 +46,30 @@ class TickCreditTest {
   }
 
   @Test
-  void slowCommitsCountAsCongestion() {
+  void commitsThatTheTicksSlowDownCountAsCongestion() {
     runRounds(2_000, 2_000, /* isCongested= */ false);
+    nanosPerTick = 2_500_000;
+    assertThat(runRounds(1_000, 2_000, /* isCongested= */ false)).isLessThan(1_000);
+  }
+
+  @Test
+  void commitsThatAreSlowAtAnyLoadStopNoTicks() {
+    runRounds(2_000, 20, /* isCongested= */ false);
+    Random random = new Random(1);
+    for (int round = 0; round < 60; round++) {
+      commitNanos = random.nextLong(600_000_000, 1_200_000_000);
+      runRounds(1, 2_000, /* isCongested= */ false);
+    }
+    assertThat(runRounds(1, 2_000, /* isCongested= */ false)).isEqualTo(2_000);
+  }
+
+  @Test
+  void toleranceOfSlowCommitsEndsWithThem() {
     commitNanos = 5_000_000_000L;
+    runRounds(100, 2_000, /* isCongested= */ false);
+    commitNanos = 1_000_000;
+    runRounds(100, 2_000, /* isCongested= */ false);
+    nanosPerTick = 2_500_000;
     assertThat(runRounds(1_000, 2_000, /* isCongested= */ false)).isLessThan(1_000);
   }
 
@@ -73,7 +96,7 @@ class TickCreditTest {
         credit.addRecord(TICK);
       }
       credit.sealBatch(nowNanos);
-      nowNanos += commitNanos;
+      nowNanos += commitNanos + tickCount * nanosPerTick;
       credit.commitBatch(isCongested, nowNanos);
     }
     return tickCount;
