@@ -34,7 +34,8 @@ public final class DiskSpace {
 
   private void measureSpace() {
     freeBytes = directory.getUsableSpace();
-    totalBytes = directory.getTotalSpace();
+    // As in df, blocks that the file system reserves for others are no part of the capacity.
+    totalBytes = directory.getTotalSpace() - directory.getFreeSpace() + freeBytes;
   }
 
   public boolean isLow() {
