@@ -1,5 +1,6 @@
 using System;
 using System.Collections.Generic;
+using System.Globalization;
 using System.IO;
 using System.Net.WebSockets;
 using System.Text;
@@ -41,6 +42,9 @@ namespace Leasehold
 
         /// <summary>Pings at these distances report an upload's progress, so later data excuses no silence.</summary>
         private const int PingAfterBytes = 16384;
+
+        /// <summary>Signals are dropped while the worker has not confirmed this much, because they would arrive late.</summary>
+        private const int MaxUnconfirmedBytes = 1 << 20;
 
         /// <summary>Small, so that a slow download is not taken for silence.</summary>
         private const int ReceiveBufferBytes = 8192;
@@ -102,18 +106,30 @@ namespace Leasehold
             if (IsClosed) return id;
             var request = new JObject(new JProperty("id", id), new JProperty("op", op), members.Properties());
             byte[] bytes = Encoding.UTF8.GetBytes(request.ToString(Formatting.None));
-            sentBytes += bytes.Length;
             requests[id] = new PendingRequest
             {
                 Handler = handler,
                 IsImmediate = op == "ping" || op == "authenticate",
                 SentAtMs = loop.NowMs,
-                EndOffset = sentBytes,
+                EndOffset = sentBytes + bytes.Length,
             };
+            SendBytes(bytes);
+            return id;
+        }
+
+        public void SendSignal(JObject members)
+        {
+            if (IsClosed || sentBytes - confirmedBytes > MaxUnconfirmedBytes) return;
+            var request = new JObject(new JProperty("op", "signal"), members.Properties());
+            SendBytes(Encoding.UTF8.GetBytes(request.ToString(Formatting.None)));
+        }
+
+        private void SendBytes(byte[] bytes)
+        {
+            sentBytes += bytes.Length;
             sendQueue.Enqueue(bytes);
             if (sendQueue.Count == 1) loop.Post(DrainSendQueue);
             if (sentBytes - Math.Max(confirmedBytes, lastPingOffset) > PingAfterBytes) SendPing();
-            return id;
         }
 
         /// <summary>Skips the closing handshake, which a silent worker would not complete.</summary>
@@ -175,7 +191,7 @@ namespace Leasehold
                 listener.OnInput(this);
                 message.Write(buffer, 0, part.Count);
                 if (!part.EndOfMessage) continue;
-                DispatchMessage(ParseMessage(message));
+                DispatchMessage(part.MessageType == WebSocketMessageType.Binary ? ParseUpdate(message.ToArray()) : ParseMessage(message));
                 message = new MemoryStream();
                 // Reads of buffered input complete synchronously, and would starve the loop's other work.
                 await Task.Yield();
@@ -186,6 +202,15 @@ namespace Leasehold
         {
             string text = Encoding.UTF8.GetString(message.GetBuffer(), 0, (int)message.Length);
             return JObject.Load(new MessageReader(text));
+        }
+
+        /// <summary>A binary update has a marker, the length and text of the watch's ID, and the changes.</summary>
+        private static JObject ParseUpdate(byte[] message)
+        {
+            var changes = new byte[message.Length - 2 - message[1]];
+            Array.Copy(message, 2 + message[1], changes, 0, changes.Length);
+            long watchId = long.Parse(Encoding.UTF8.GetString(message, 2, message[1]), CultureInfo.InvariantCulture);
+            return new JObject { ["watch"] = watchId, ["changes"] = changes };
         }
 
         private void DispatchMessage(JObject message)

@@ -16,6 +16,8 @@ namespace Leasehold
         private readonly CallTable calls;
         private readonly SubscriptionTable subscriptions;
         private readonly WatchTable watches;
+        private readonly SignalSender signals;
+        private readonly Action<LeaseholdException> onSignalError;
         private readonly double defaultTimeoutMs;
         private readonly Action<string> onConnected;
         private readonly Action<string> onDisconnected;
@@ -45,6 +47,8 @@ namespace Leasehold
             calls = new CallTable(loop, connector, new ServerClock(loop, options.GetWallTimeMs));
             subscriptions = new SubscriptionTable(loop, connector, PostListener);
             watches = new WatchTable(loop, connector, PostListener);
+            signals = new SignalSender(loop, connector);
+            onSignalError = options.OnSignalError ?? (error => { throw error; });
             loop.Post(connector.StartAttempt);
         }
 
@@ -88,11 +92,20 @@ namespace Leasehold
         {
             options = options ?? new WatchOptions();
             var watch = new Watch(
-                PendingCall.CreateWatchRequest(objectId, view, args, options.Caller),
+                PendingCall.CreateRequest(objectId, "view", view, args, options.Caller),
                 options,
                 disposed => loop.Post(() => watches.RemoveWatch(disposed)));
             PostRequest(() => watches.StartWatch(watch, defaultTimeoutMs));
             return await watch.Start.Task.ConfigureAwait(false);
+        }
+
+        /// <summary>Runs a signal of the object at most once. There is no response, and it is lost in a failure.</summary>
+        /// <param name="args">As for <see cref="CallAsync"/>.</param>
+        /// <param name="caller">The caller on whose behalf a service or admin token acts.</param>
+        public void Signal(string objectId, string name, object args = null, string caller = null)
+        {
+            JObject members = PendingCall.CreateRequest(objectId, "signal", name, args, caller);
+            PostRequest(() => signals.SendSignal(members));
         }
 
         /// <summary>Closes the connection, fails unfinished calls, and discards undelivered events.</summary>
@@ -115,6 +128,7 @@ namespace Leasehold
         void IConnectorListener.OnConnected(string url, string subject, long serverTimeMs)
         {
             subscriptions.ResumeSubscriptions();
+            signals.SendWaitingSignals();
             watches.ResumeWatches();
             calls.ResumeCalls(subject, serverTimeMs);
             PostListener(() => onConnected?.Invoke(url));
@@ -129,7 +143,11 @@ namespace Leasehold
         void IConnectorListener.OnNotification(JObject notification)
         {
             if (notification["watch"] != null) watches.HandleMessage(notification);
-            else subscriptions.HandleNotification(notification);
+            else if (notification["signal"] == null) subscriptions.HandleNotification(notification);
+            else if (!connector.ReconnectIfNeeded(Problem.ReadError(notification)))
+            {
+                PostListener(() => onSignalError(Problem.ReadError(notification).CreateException()));
+            }
         }
 
         void IConnectorListener.OnTokenRefused(Problem problem)

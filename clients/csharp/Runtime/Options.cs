@@ -25,6 +25,9 @@ namespace Leasehold
         /// <summary>Gets the worker's URL when that connection is lost.</summary>
         public Action<string> OnDisconnected { get; set; }
 
+        /// <summary>Gets some of the signals' refusals, such as that of a misspelled name. By default they are logged.</summary>
+        public Action<LeaseholdException> OnSignalError { get; set; }
+
         internal Func<long> GetWallTimeMs { get; set; } = () => DateTimeOffset.UtcNow.ToUnixTimeMilliseconds();
     }
 

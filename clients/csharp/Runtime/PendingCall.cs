@@ -72,11 +72,12 @@ namespace Leasehold
         }
 
         /// <summary>Returns the members of the request that watches a view. It has the limits of a call.</summary>
-        public static JObject CreateWatchRequest(string objectId, string view, object args, string caller)
+        /// <summary>Returns the members of a request without a call ID, with <c>name</c> as <c>nameMember</c>.</summary>
+        public static JObject CreateRequest(string objectId, string nameMember, string name, object args, string caller)
         {
-            JObject members = new PendingCall(objectId, view, args, new CallOptions { Caller = caller }).request;
+            JObject members = new PendingCall(objectId, name, args, new CallOptions { Caller = caller }).request;
             members.Remove("method");
-            members["view"] = view;
+            members[nameMember] = name;
             return members;
         }
 

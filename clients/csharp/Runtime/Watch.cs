@@ -19,6 +19,7 @@ namespace Leasehold
         {
             this.onDispose = onDispose;
             Request = request;
+            ObjectId = (string)request["object"];
             onChange = options.OnChange;
             OnError = options.OnError ?? (error => { throw error; });
         }
@@ -26,7 +27,13 @@ namespace Leasehold
         /// <summary>Patches change it in place. Do not modify it, and copy what must outlast the next update.</summary>
         public JToken Value { get; private set; }
 
-        /// <summary>A committed version of the object at which the view had <see cref="Value"/>.</summary>
+        /// <summary>The watched object. For a spatial view, the zone that has the caller's entity.</summary>
+        public string ObjectId { get; internal set; }
+
+        /// <summary>
+        /// A committed version of the object at which the view had <see cref="Value"/>. For a spatial view, the frame's
+        /// Unix time in milliseconds.
+        /// </summary>
         public long Version { get; private set; }
 
         internal JObject Request { get; }
@@ -38,6 +45,7 @@ namespace Leasehold
 
         internal CancellationTokenSource StartTimer { get; set; }
         internal long RequestId { get; set; }
+        internal EntityDecoder Decoder { get; set; }
         internal int RetryCount { get; set; }
         internal Problem LastProblem { get; set; }
         internal bool IsDisposed => isDisposed;

@@ -62,6 +62,9 @@ namespace Leasehold
         public void HandleMessage(JObject message)
         {
             if (!watchesByRequestId.TryGetValue((long)(message["watch"] ?? message["id"]), out Watch watch)) return;
+            // The response for a spatial view is followed by its first value.
+            if (message["spatial"] != null) return;
+            if (message["changes"] != null) message = DecodeUpdate(watch, (byte[])message["changes"]);
             JToken snapshot = message["result"] ?? message["value"];
             if (message["error"] != null)
             {
@@ -79,6 +82,19 @@ namespace Leasehold
             {
                 HandleSnapshot(watch, snapshot, (long)message["version"]);
             }
+        }
+
+        private JObject DecodeUpdate(Watch watch, byte[] changes)
+        {
+            JObject update = watch.Decoder.DecodeUpdate(changes);
+            var zoneId = (string)update["zoneId"];
+            if (zoneId != null)
+            {
+                // The next attempt begins in the zone to which the watch has followed its entity.
+                watch.Request["object"] = zoneId;
+                NotifyListener(watch, () => watch.ObjectId = zoneId);
+            }
+            return update;
         }
 
         private void HandleSnapshot(Watch watch, JToken value, long version)
@@ -102,6 +118,7 @@ namespace Leasehold
             if (connector.Current == null) return;
             watch.RequestId = connector.Current.SendRequest("watch", watch.Request, HandleMessage);
             watchesByRequestId[watch.RequestId] = watch;
+            watch.Decoder = new EntityDecoder();
         }
 
         private void HandleError(Watch watch, Problem problem)

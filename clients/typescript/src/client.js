@@ -1,13 +1,14 @@
 /** @import { CallOptions, ClientOptions, Problem, SubscribeOptions, Subscription, WatchOptions } from "./index.js" */
 /** @import { FeedEntry, FeedOptions, ServiceHandlers, ServiceOptions } from "./index.js" */
 /** @import { ClaimHandler } from "./queue-consumer.js" */
-/** @import { EventMessage } from "./connection.js" */
+/** @import { EventMessage, Notification } from "./connection.js" */
 import { computeBackoffMs } from "./backoff.js";
 import { Connector } from "./connector.js";
 import { createError, isFinalOutcome, isRetryable } from "./errors.js";
-import { PendingCall } from "./pending-call.js";
+import { copyArguments, PendingCall } from "./pending-call.js";
 import { createFeedHandler, createServiceHandler, QueueConsumer } from "./queue-consumer.js";
 import { ServerClock } from "./server-clock.js";
+import { SignalSender } from "./signal-sender.js";
 import { UnresolvedCalls } from "./unresolved-calls.js";
 import { WatchTable } from "./watch-table.js";
 
@@ -22,6 +23,11 @@ import { WatchTable } from "./watch-table.js";
 
 /** `setTimeout` fires at once for a longer delay, such as `Infinity`. */
 const MAX_TIMEOUT_MS = 2 ** 31 - 1;
+
+/** @type {NonNullable<ClientOptions["onSignalError"]>} */
+function warnOfSignalError(error, { objectId, name }) {
+  console.warn(`The signal ${name} to ${objectId} was dropped: ${error.message}`);
+}
 
 /** Keeps calls, subscriptions and watches alive across the connections of a {@link Connector}. */
 export class LeaseholdClient {
@@ -38,6 +44,7 @@ export class LeaseholdClient {
   #subject = "";
   #serverClock = new ServerClock();
   #unresolvedCalls = new UnresolvedCalls();
+  #signals = new SignalSender();
   #watches = new WatchTable({
     getConnection: () => this.#connector.connection,
     reconnectIfNeeded: (problem) => this.#reconnectIfNeeded(problem),
@@ -45,18 +52,17 @@ export class LeaseholdClient {
   });
 
   /** @param {ClientOptions} options */
-  constructor({ urls, token, timeoutMs = 30_000, pingIntervalMs = 150, onStatus }) {
+  constructor({ urls, token, timeoutMs = 30_000, pingIntervalMs = 150, onStatus, onSignalError = warnOfSignalError }) {
     if (!Array.isArray(urls) || urls.length === 0 || !urls.every((url) => /^(http|ws)s?:\/\/[^?#]+$/.test(url))) {
       throw new TypeError(`urls (${urls}) must be a non-empty array of HTTP or HTTPS base URLs`);
     }
-    this.#options = { timeoutMs, onStatus };
+    this.#options = { timeoutMs, onStatus, onSignalError };
     this.#connector = new Connector(
       { urls: [...urls], token, pingIntervalMs },
       {
         onConnected: (url, identity) => this.#resumeRequests(url, identity),
         onDisconnected: (url) => this.#suspendRequests(url),
-        onNotification: (notification) =>
-          "watch" in notification ? this.#watches.handleMessage(notification) : this.#handleEventMessage(notification),
+        onNotification: (notification) => this.#handleNotification(notification),
         onTokenRefused: (problem) => this.#failAllRequests(problem),
       },
     );
@@ -123,6 +129,18 @@ export class LeaseholdClient {
   async watch(objectId, view, args = {}, options = {}) {
     this.#requireOpen();
     return this.#watches.addWatch(objectId, view, args, options, Math.min(this.#options.timeoutMs, MAX_TIMEOUT_MS));
+  }
+
+  /**
+   * @param {string} object
+   * @param {string} signal
+   * @param {unknown} args
+   * @param {{ caller?: string }} options
+   */
+  signal(object, signal, args = {}, { caller } = {}) {
+    this.#requireOpen();
+    const members = { object, signal, caller, args: copyArguments(args, [object, signal, caller]) };
+    this.#signals.sendSignal(this.#connector.connection, members);
   }
 
   /**
@@ -211,6 +229,7 @@ export class LeaseholdClient {
     this.#updateSubject(subject);
     this.#serverClock.synchronize(serverTime);
     this.#subscriptions.forEach((subscription) => this.#sendSubscription(subscription));
+    this.#signals.sendWaitingSignals(this.#connector.connection);
     this.#watches.resendWatches();
     this.#calls.forEach((call) => this.#sendCall(call));
     queueMicrotask(() => this.#options.onStatus?.({ connected: true, url }));
@@ -283,6 +302,18 @@ export class LeaseholdClient {
         subscription.settleStart?.();
       }
     });
+  }
+
+  /** @param {Notification} notification */
+  #handleNotification(notification) {
+    if ("watch" in notification) {
+      this.#watches.handleMessage(notification);
+    } else if (!("signal" in notification)) {
+      this.#handleEventMessage(notification);
+    } else if (!this.#reconnectIfNeeded(notification.error)) {
+      const { error, object: objectId, signal: name } = notification;
+      this.#options.onSignalError(createError(error), { objectId, name });
+    }
   }
 
   /** @param {EventMessage} message */

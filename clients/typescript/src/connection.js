@@ -1,10 +1,11 @@
 /** @import { PatchOperation, Problem } from "./index.js" */
 
 /**
- * @typedef {{ result: any, version: number, error?: Problem }} Response
+ * @typedef {{ result: any, version: number, spatial?: boolean, error?: Problem }} Response
  * @typedef {{ object: string, eventId: number, event?: string, data?: unknown, gap?: { from: number, to: number }, after?: number, error?: Problem }} EventMessage
- * @typedef {{ watch: number, version: number, value?: unknown, patch?: PatchOperation[], error?: Problem }} WatchMessage
- * @typedef {EventMessage | WatchMessage} Notification
+ * @typedef {{ watch: number, version: number, value?: unknown, patch?: PatchOperation[], changes?: Uint8Array, error?: Problem }} WatchMessage
+ * @typedef {{ signal: string, object: string, error: Problem }} SignalRefusal
+ * @typedef {EventMessage | WatchMessage | SignalRefusal} Notification
  *
  * @typedef {object} Listener
  * @property {() => void} onOpen
@@ -29,6 +30,10 @@ const ROUND_TRIP_DECAY = 0.75;
 const MIN_UPLOAD_CHARACTERS_PER_MS = 32;
 /** Pings at these distances report an upload's progress, so later data excuses no silence. */
 const PING_AFTER_CHARACTERS = 16_384;
+/** Signals are dropped while the worker has not confirmed this much, because they would arrive late. */
+const MAX_UNCONFIRMED_CHARACTERS = 1 << 20;
+/** The first byte of a binary update. No part of a text has it. */
+const UPDATE_MARKER = 0xff;
 /** A part may begin with U+FEFF, which is then data. */
 const PART_DECODER = new TextDecoder("utf-8", { ignoreBOM: true });
 
@@ -74,13 +79,30 @@ export class Connection {
     const id = this.#nextRequestId++;
     if (this.#state !== "open") return id;
     const text = JSON.stringify({ id, op, ...members });
-    this.#sentLength += text.length;
     const isImmediate = op === "ping" || op === "authenticate";
-    this.#requests.set(id, { handler, isImmediate, sentAtMs: performance.now(), endOffset: this.#sentLength });
+    this.#requests.set(id, {
+      handler,
+      isImmediate,
+      sentAtMs: performance.now(),
+      endOffset: this.#sentLength + text.length,
+    });
+    this.#sendText(text);
+    return id;
+  }
+
+  /** @param {object} members */
+  sendSignal(members) {
+    if (this.#state === "open" && this.#sentLength - this.#confirmedLength <= MAX_UNCONFIRMED_CHARACTERS) {
+      this.#sendText(JSON.stringify({ op: "signal", ...members }));
+    }
+  }
+
+  /** @param {string} text */
+  #sendText(text) {
+    this.#sentLength += text.length;
     this.#socket?.send(text);
     const coveredLength = Math.max(this.#confirmedLength, this.#pingOffsets.at(-1) ?? 0);
     if (this.#sentLength - coveredLength > PING_AFTER_CHARACTERS) this.#sendPing();
-    return id;
   }
 
   close() {
@@ -108,14 +130,20 @@ export class Connection {
     socket.onclose = ({ code, reason }) => this.#fail(`closed with code ${code} ${reason}`);
   }
 
-  /** @param {string | ArrayBuffer} data A binary message is a leading part of the next text message. */
+  /** @param {string | ArrayBuffer} data A binary message is an update of a spatial view, or a leading part of the next text message. */
   #receiveData(data) {
     if (this.#state === "closed") return;
     this.#silentIntervalCount = 0;
     this.#idleMs = 0;
     this.#listener.onInput();
     if (typeof data !== "string") {
-      this.#partialMessage += PART_DECODER.decode(data);
+      const bytes = new Uint8Array(data);
+      if (bytes[0] !== UPDATE_MARKER) {
+        this.#partialMessage += PART_DECODER.decode(data);
+        return;
+      }
+      const watch = Number(PART_DECODER.decode(bytes.subarray(2, 2 + bytes[1])));
+      this.#listener.onNotification({ watch, version: 0, changes: bytes.subarray(2 + bytes[1]) });
       return;
     }
     const message = JSON.parse(this.#partialMessage + data);

@@ -53,6 +53,8 @@ export interface ClientOptions {
   pingIntervalMs?: number;
   /** Called when a connection has been authenticated, and when it is lost. */
   onStatus?: (status: { connected: boolean; url: string }) => void;
+  /** Gets some of the signals that a gateway has refused, such as a misspelled one. Default: `console.warn`. */
+  onSignalError?: (error: LeaseholdError, signal: { objectId: string; name: string }) => void;
 }
 
 export interface CallOptions {
@@ -106,10 +108,18 @@ export interface WatchOptions<Value = unknown> {
   onError?(error: LeaseholdError): void;
 }
 
+/** The value of a spatial view: the entities near the caller's own, by ID. */
+export type Entities<Properties = Record<string, any>> = Record<
+  string,
+  Properties & { position: { x: number; y: number; z: number; heading: number } }
+>;
+
 export interface Watch<Value = unknown> {
   /** The latest value. */
   readonly value: Value;
-  /** A committed version of the object at which the view had that value. */
+  /** The watched object. For a spatial view, the zone that has the caller's entity. */
+  readonly objectId: string;
+  /** A committed version of the object at which the view had that value. For a spatial view, the frame's Unix time in ms. */
   readonly version: number;
   close(): void;
 }
@@ -207,6 +217,8 @@ export class LeaseholdClient {
     args?: unknown,
     options?: WatchOptions<Value>,
   ): Promise<Watch<Value>>;
+  /** Runs a signal of the object at most once. There is no response, and it is lost in a failure. */
+  signal(objectId: string, name: string, args?: unknown, options?: { caller?: string }): void;
 
   /** Answers `ctx.callService(service, ...)`, sharing the requests with other processes. Needs a service token. */
   serveRequests(service: string, handlers: ServiceHandlers | object, options?: ServiceOptions): Promise<Consumer>;

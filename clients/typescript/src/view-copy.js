@@ -8,13 +8,18 @@ export class ViewCopy {
   version = 0;
   #options;
 
-  /** @param {WatchOptions} options */
-  constructor(options) {
+  /**
+   * @param {string} objectId
+   * @param {WatchOptions} options
+   */
+  constructor(objectId, options) {
+    this.objectId = objectId;
     this.#options = options;
   }
 
-  /** @param {{ version: number, value?: unknown, patch?: PatchOperation[] }} update */
-  applyUpdate({ version, value, patch }) {
+  /** @param {{ version: number, value?: unknown, patch?: PatchOperation[], zoneId?: string }} update */
+  applyUpdate({ version, value, patch, zoneId }) {
+    this.objectId = zoneId ?? this.objectId;
     this.version = version;
     if (!patch && isSameJson(this.value, value)) return;
     this.value = patch ? applyPatch(this.value, patch) : value;
@@ -31,6 +36,9 @@ export class ViewCopy {
     return {
       get value() {
         return readCopy().value;
+      },
+      get objectId() {
+        return readCopy().objectId;
       },
       get version() {
         return readCopy().version;

@@ -1,13 +1,15 @@
 /** @import { Problem, Watch, WatchOptions } from "./index.js" */
 /** @import { Connection, WatchMessage } from "./connection.js" */
 import { computeBackoffMs } from "./backoff.js";
+import { EntityDecoder } from "./entity-decoder.js";
 import { createError, isRetryable } from "./errors.js";
 import { copyArguments } from "./pending-call.js";
 import { ViewCopy } from "./view-copy.js";
 
 /**
  * @typedef {object} ActiveWatch
- * @property {object} request
+ * @property {{ object: string }} request
+ * @property {EntityDecoder} [decoder] Set if the latest attempt is of a spatial view.
  * @property {ViewCopy} copy
  * @property {WatchOptions} options
  * @property {number} requestId That of the latest attempt.
@@ -53,7 +55,7 @@ export class WatchTable {
       /** @type {ActiveWatch} */
       const watch = {
         request,
-        copy: new ViewCopy(options),
+        copy: new ViewCopy(object, options),
         options,
         requestId: 0,
         retryCount: 0,
@@ -81,10 +83,13 @@ export class WatchTable {
     if (!watch) return;
     if (message.error) {
       this.#handleError(watch, message.error);
-    } else if (message.patch || message.value !== undefined) {
+    } else if (message.patch || message.value !== undefined || message.changes) {
       watch.retryCount = 0;
       watch.settleStart?.();
-      watch.copy.applyUpdate(message);
+      const update = message.changes ? (watch.decoder ??= new EntityDecoder()).decodeUpdate(message.changes) : message;
+      // The next attempt begins in the zone to which the watch has followed its entity.
+      if ("zoneId" in update && update.zoneId) watch.request.object = update.zoneId;
+      watch.copy.applyUpdate(update);
     }
   }
 
@@ -101,10 +106,11 @@ export class WatchTable {
   #sendWatch(watch) {
     const connection = this.#owner.getConnection();
     if (!connection) return;
-    const requestId = connection.sendRequest("watch", watch.request, ({ result, version, error }) =>
-      this.handleMessage({ watch: requestId, version, value: result, error }),
+    const requestId = connection.sendRequest("watch", watch.request, ({ result, version, spatial, error }) =>
+      this.handleMessage({ watch: requestId, version, value: spatial ? undefined : result, error }),
     );
     watch.requestId = requestId;
+    watch.decoder = undefined;
     this.#watchesByRequestId.set(requestId, watch);
   }
 

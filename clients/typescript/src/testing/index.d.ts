@@ -13,7 +13,7 @@ export interface TestWorldOptions {
   onError?(error: UncaughtError): void;
 }
 
-/** A dead letter, or an error of a tick or migration. */
+/** A dead letter, or an error of a tick, migration, signal or frame. */
 export interface UncaughtError {
   objectId: string;
   method: string;
@@ -56,6 +56,8 @@ export interface Inspection<State = any> {
   stateVersion: number;
   /** A `SortedMap` appears as `{$sortedMap: entries}`, and a `ByteArray` as `{$bytes: base64}`. */
   state: State;
+  /** Present if the type has volatile state. */
+  volatile?: any;
   holder: string | null;
   inventory: string[];
   reserved: string[];
@@ -90,6 +92,8 @@ export interface TestWorld {
     args?: unknown,
     options?: WatchOptions<Value> & { player?: string },
   ): Promise<Watch<Value>>;
+  /** Sends a signal, and resolves 20 ms later. Rejects if a gateway would refuse it. Frames run during `advanceTime`. */
+  signal(objectId: string, name: string, args?: unknown, options?: { player?: string; caller?: string }): Promise<void>;
   /** Rejects with `not_found` if the object does not exist. */
   inspect<State = any>(objectId: string): Promise<Inspection<State>>;
   /** Creates all of `objects` or none, without running `init` or a hook. */

@@ -45,6 +45,12 @@ export async function createTestWorld(
         timeoutMs: requireInteger("timeoutMs", timeoutMs, 1, MAX_TIMEOUT_MS),
       });
     },
+    async signal(objectId, name, args = {}, identity = {}) {
+      await session.sendRequest("SendSignal", {
+        ...describeRequest(objectId, args, identity),
+        name: requireString("name", name),
+      });
+    },
     async inspect(objectId) {
       return session.sendRequest("Inspect", { objectId: requireString("objectId", objectId) });
     },
@@ -78,7 +84,7 @@ export async function createTestWorld(
 }
 
 /**
- * Returns the fields that calls and watches share.
+ * Returns the fields that calls, signals and watches share.
  *
  * @param {string} objectId
  * @param {unknown} args

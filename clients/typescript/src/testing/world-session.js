@@ -72,8 +72,8 @@ export class WorldSession {
    */
   async startWatch(fields, options) {
     const watchId = ++this.#watchCount;
-    const copy = new ViewCopy(options);
     const { objectId, view: method } = fields;
+    const copy = new ViewCopy(objectId, options);
     const onError = options.onError?.bind(options) ?? (({ message }) => this.#onError({ objectId, method, message }));
     this.#watches.set(watchId, { copy, onError });
     await this.sendRequest("StartWatch", { watchId, ...fields });

@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { mkdirSync, mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { mkdirSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { dirname, join } from "node:path";
 import { test } from "node:test";
@@ -65,6 +65,23 @@ test("gives the results and errors of the client", async (context) => {
   await assert.rejects(world.advanceTime(-1), RangeError);
   for (const callId of ["first", "first", "second"]) await world.call("box/1", "add", {}, { callId });
   assert.deepEqual(await world.listEvents("box/1", { after: 1 }), [{ eventId: 2, name: "added", data: 2 }]);
+});
+
+test("runs signals and frames, and shows a spatial view", async (context) => {
+  const zone = readFileSync(new URL("world/scripts/zone.js", import.meta.url), "utf8");
+  const world = await startWorld(context, {}, { "scripts/zone.js": zone });
+  await assert.rejects(world.signal("zone/0", "move"), { code: "not_found" });
+  await Promise.all([0, 1].map((index) => world.call(`zone/${index}`, "save")));
+  await assert.rejects(world.signal("zone/0", "put", {}, { player: "box/ann" }), { code: "forbidden" });
+
+  await world.signal("zone/0", "move", { x: 5 }, { player: "box/ann" });
+  assert.deepEqual((await world.inspect("zone/0")).volatile, { entities: { "box/ann": { position: { x: 5 } } } });
+  const nearby = await world.watch("zone/0", "nearby", {}, { player: "box/ann" });
+  await world.signal("zone/0", "move", { x: 205 }, { player: "box/ann" });
+  await world.advanceTime(200);
+
+  assert.deepEqual([nearby.objectId, nearby.value["box/ann"].position.x], ["zone/1", 205]);
+  await assert.rejects(world.signal("zone/0", "fail"), /zone\/0 fail: Error: broken signal/);
 });
 
 test("keeps watches current across calls, timers, reloads and deployments", async (context) => {

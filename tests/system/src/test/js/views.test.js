@@ -173,6 +173,69 @@ test("shows a view in the console, as text", async (context) => {
   await page.screenshot({ path: `${createOutputDirectory("screenshots")}/console-view.png`, fullPage: true });
 });
 
+test("sends signals, and follows a player's entity across a zone's border", async (context) => {
+  const admin = createClient(context);
+  await Promise.all([0, 1, 2].map((index) => admin.call(`zone/js-${index}`, "save")));
+  const refusals = [];
+  const onSignalError = (error, { name }) => refusals.push(`${name} ${error.code}`);
+  const player = createClient(context, { token: await createPlayerToken("visitor/ann"), onSignalError });
+  // More than fits in one part of a message, and IDs that a patch must escape.
+  const orcIds = ["__proto__", "\ufeff~/é", ...Array.from({ length: 300 }, (_, index) => `orc/${index}`)];
+  const orc = { name: "x".repeat(30), position: { x: 250, y: -0.25, z: 0, heading: -3.14 } };
+
+  player.signal("zone/js-0", "move", { x: 100 });
+  player.signal("zone/js-0", "put", {});
+  player.signal("zone/js-0", "jump");
+  admin.signal("zone/js-1", "put", Object.fromEntries(orcIds.map((id) => [id, orc])));
+  const nearby = await player.watch("zone/js-0", "nearby");
+  await waitUntil(() => nearby.value["visitor/ann"]);
+  assert.deepEqual(nearby.value, { "visitor/ann": { position: { x: 100, y: 0, z: 0, heading: 0 } } });
+  player.signal(nearby.objectId, "move", { x: 210 });
+  await waitUntil(() => nearby.objectId === "zone/js-1");
+
+  assert.deepEqual(Object.keys(nearby.value).sort(), [...orcIds, "visitor/ann"].sort());
+  assert.deepEqual(nearby.value["\ufeff~/é"], orc);
+  assert.deepEqual(refusals, ["put forbidden", "jump not_found"]);
+});
+
+test("limits a player's signals, but not its calls because of them", async (context) => {
+  await createClient(context).call("zone/flood-0", "save");
+  const { socket, messages, sendRequest } = await openSocket(context, await createPlayerToken("visitor/flooder"));
+
+  for (let count = 0; count < 1000; count++) {
+    socket.send(JSON.stringify({ op: "signal", object: "zone/flood-0", signal: "move", args: { x: count / 10 } }));
+  }
+  const response = await sendRequest({ id: 1, op: "call", object: "visitor/flooder", method: "getConnectCount" });
+
+  assert.equal(response.result, 1, JSON.stringify(response));
+  const reasons = messages.filter((message) => message.signal).map(({ error }) => error.reason);
+  assert.deepEqual(new Set(reasons), new Set(["rate_limited"]));
+  assert.ok(reasons.length < 50, `${reasons.length} refusals were reported`);
+});
+
+test("sends a signal and shows the volatile state in the console", async (context) => {
+  await createClient(context).call("zone/console-0", "save");
+  const browser = await launchBrowser();
+  context.after(() => browser.close());
+  const page = await browser.newPage({ viewport: { width: 1280, height: 800 } });
+  await page.goto(`${urls[0]}/console#token=${token}`);
+  await page.getByLabel("Object ID").fill("zone/console-0");
+  await page.keyboard.press("Enter");
+
+  await page.locator("#signals").getByRole("button", { name: "move" }).click();
+  await page.locator("#call [name=args]").fill('{"x":12.5}');
+  await page.locator("#call [name=caller]").fill("<img src=x>");
+  await page.locator("#call button").click();
+  await page.locator("#watch select").selectOption("nearby");
+  await page.locator("#watch [name=caller]").fill("<img src=x>");
+  await page.getByRole("button", { name: "Watch" }).click();
+
+  await page.locator("#volatile", { hasText: "<img src=x>" }).waitFor();
+  await page.locator("#view-value", { hasText: "12.5" }).waitFor();
+  assert.equal(await page.locator("img").count(), 0);
+  await page.screenshot({ path: `${createOutputDirectory("screenshots")}/console-volatile.png`, fullPage: true });
+});
+
 test("hides the kill of its worker from watches", async (context) => {
   const client = createClient(context);
   let replyCount = 0;

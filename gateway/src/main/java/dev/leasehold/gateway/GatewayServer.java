@@ -19,6 +19,8 @@ import dev.leasehold.protocol.release.ReleaseManifest;
 import dev.leasehold.protocol.shard.GatewayMessage;
 import dev.leasehold.protocol.shard.WorldSettings;
 import dev.leasehold.transport.ClusterRouter;
+import dev.leasehold.transport.DirectClient;
+import dev.leasehold.transport.Network;
 import dev.leasehold.transport.ShardLinks;
 import dev.leasehold.transport.control.ControlClient;
 import dev.leasehold.transport.netty.NettyEventLoop;
@@ -73,6 +75,7 @@ public final class GatewayServer implements AutoCloseable {
    *
    * @param routers one unstarted router for each gateway thread, on a {@link NettyEventLoop}. The
    *     server starts and closes the routers, but not their loops.
+   * @param directNetwork connects to executors
    * @param clockMillis the cluster's Unix time, for call IDs and tokens
    * @param routes served besides the object API and the built-in assets
    */
@@ -80,6 +83,7 @@ public final class GatewayServer implements AutoCloseable {
       GatewayConfig config,
       List<ClusterRouter> routers,
       ShardLinks links,
+      Network directNetwork,
       LongSupplier clockMillis,
       Routes routes,
       MeterRegistry registry)
@@ -90,7 +94,7 @@ public final class GatewayServer implements AutoCloseable {
     AssetRoutes.register(routes);
     for (ClusterRouter router : routers) {
       var nettyLoop = ((NettyEventLoop) router.getLoop()).getNettyLoop();
-      Forwarder forwarder = new Forwarder(router.getLoop(), links);
+      Forwarder forwarder = new Forwarder(router.getLoop(), links, directNetwork);
       ObjectApi api = new ObjectApi(router.getLoop(), clockMillis, forwarder, quotas, metrics);
       ClientConnections connections =
           new ClientConnections(
@@ -142,6 +146,11 @@ public final class GatewayServer implements AutoCloseable {
 
   public InetSocketAddress getAddress() {
     return httpServer.getAddress();
+  }
+
+  /** Returns the client for the executor in {@code slot}. The executors share the loops evenly. */
+  public DirectClient getDirectClient(int slot) {
+    return loops.get(slot % loops.size()).forwarder().getRoutes();
   }
 
   /** Returns those of each loop. */
@@ -290,6 +299,12 @@ public final class GatewayServer implements AutoCloseable {
     Gauge.builder(
             "leasehold.gateway.watches", loops, sumOver(loop -> loop.forwarder().getWatchCount()))
         .description("Clients' watches of views")
+        .register(registry);
+    FunctionCounter.builder(
+            "leasehold.gateway.dropped.signals",
+            loops,
+            sumOver(loop -> loop.forwarder().getRoutes().getDroppedSignalCount()))
+        .description("Signals within the rate limit that were not passed to a worker")
         .register(registry);
     FunctionCounter.builder(
             "leasehold.gateway.evictions",

@@ -57,6 +57,7 @@ final class TestGateway implements AutoCloseable {
             config,
             List.of(new ClusterRouter(loop, store, List.of("store:1"))),
             _ -> true,
+            (_, _, listener) -> loop.execute(listener::onClosed),
             () -> System.currentTimeMillis() + clockOffsetMillis,
             routes,
             registry);

@@ -22,5 +22,21 @@ public enum HandlerKind {
    */
   HOOK,
   /** Applies the changes in the arguments of an {@code ambiguous_cleanup} dead letter. */
-  WITHHELD_CHANGES
+  WITHHELD_CHANGES,
+
+  /** Sets the volatile state to the result of {@code initVolatile}, or to {@code {}}. */
+  VOLATILE_INIT,
+
+  /**
+   * Adds the properties that the result of {@code initVolatile} has and the volatile state lacks.
+   */
+  VOLATILE_UPGRADE,
+
+  SIGNAL,
+  FRAME;
+
+  /** Returns whether the handler changes only the volatile state. It then never suspends. */
+  public boolean isVolatile() {
+    return this == SIGNAL || this == FRAME || this == VOLATILE_INIT || this == VOLATILE_UPGRADE;
+  }
 }

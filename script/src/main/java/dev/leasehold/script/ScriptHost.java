@@ -111,6 +111,11 @@ public interface ScriptHost {
 
   void emit(ObjectEvent event);
 
+  /** Sends a signal, once everything that the object has done so far is committed. */
+  default void signal(List<String> targets, String name, byte[] arguments) {
+    throw new UnsupportedOperationException("This host cannot send the signal " + name);
+  }
+
   void callService(long handlerId, int operationIndex, ServiceCall call);
 
   void publish(String topic, byte[] data);

@@ -4,6 +4,7 @@ import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.script.engine.LoggedInstance;
+import dev.leasehold.script.state.VolatileState;
 import dev.leasehold.script.view.ViewEvaluator;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -255,6 +256,9 @@ public interface ScriptInstance {
 
   /** Requires that {@link #needsReplay} is false, and that no other evaluator is open. */
   ViewEvaluator openViewEvaluator();
+
+  /** Returns the state that signals and frames change, which it creates at the first call. */
+  VolatileState getVolatileState();
 
   boolean hasDelta();
 

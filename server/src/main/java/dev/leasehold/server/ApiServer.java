@@ -75,6 +75,7 @@ final class ApiServer implements AutoCloseable {
             new GatewayConfig(address, sslContext, options.playerRequestsPerSecond),
             routers,
             links,
+            DirectPort.createNetwork(stores.network),
             clockMillis,
             routes,
             meters);

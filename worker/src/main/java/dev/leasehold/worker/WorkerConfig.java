@@ -18,10 +18,13 @@ public record WorkerConfig(
     int executorCount,
     ScriptLimits scriptLimits,
     ExecutorLimits executorLimits) {
+  /** A direct link names its executor in one byte. */
+  public static final int MAX_EXECUTOR_COUNT = 256;
+
   public WorkerConfig {
-    if (executorCount < 1) {
+    if (executorCount < 1 || executorCount > MAX_EXECUTOR_COUNT) {
       throw new IllegalArgumentException(
-          "executorCount (" + executorCount + ") must be at least 1");
+          "executorCount (" + executorCount + ") must be from 1 to " + MAX_EXECUTOR_COUNT);
     }
   }
 

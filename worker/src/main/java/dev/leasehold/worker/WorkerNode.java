@@ -13,7 +13,9 @@ import dev.leasehold.script.limits.HeapUsage;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.Network;
 import dev.leasehold.transport.netty.NettyEventLoop;
+import dev.leasehold.transport.netty.NettyNetwork;
 import dev.leasehold.worker.executor.CostReports;
+import dev.leasehold.worker.executor.DirectEndpoint;
 import dev.leasehold.worker.executor.ExecutorContext;
 import dev.leasehold.worker.executor.ExecutorStatus;
 import dev.leasehold.worker.executor.ObjectExecutor;
@@ -42,9 +44,11 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.ToDoubleFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -67,13 +71,15 @@ public final class WorkerNode implements AutoCloseable {
       NettyEventLoop loop,
       ScriptEngine engine,
       TurnHistory history,
-      int number) {}
+      int number,
+      int slot) {}
 
   private final WorkerConfig config;
   private final Network network;
   private final ReleaseSource releaseSource;
   private final Consumer<ScriptLogEntry> scriptLog;
   private final WorkerMetrics metrics;
+  private final IntFunction<DirectEndpoint> directEndpoints;
   private final NettyEventLoop leaseLoop = new NettyEventLoop("lease");
   private final ExecutorService background =
       Executors.newCachedThreadPool(
@@ -102,7 +108,9 @@ public final class WorkerNode implements AutoCloseable {
       Network leaseNetwork,
       ReleaseSource releaseSource,
       MeterRegistry meters,
-      Consumer<ScriptLogEntry> scriptLog) {
+      Consumer<ScriptLogEntry> scriptLog,
+      IntFunction<DirectEndpoint> directEndpoints) {
+    this.directEndpoints = directEndpoints;
     this.config = config;
     this.network = network;
     this.releaseSource = releaseSource;
@@ -124,6 +132,7 @@ public final class WorkerNode implements AutoCloseable {
    * Starts a worker, which connects in the background.
    *
    * @param scriptLog receives console output and script errors on executor threads; must not block
+   * @param directEndpoints returns that of an executor, by its slot for {@link #findDirectService}
    */
   public static WorkerNode start(
       WorkerConfig config,
@@ -131,13 +140,15 @@ public final class WorkerNode implements AutoCloseable {
       Network leaseNetwork,
       ReleaseSource releaseSource,
       MeterRegistry meters,
-      Consumer<ScriptLogEntry> scriptLog) {
+      Consumer<ScriptLogEntry> scriptLog,
+      IntFunction<DirectEndpoint> directEndpoints) {
     WorkerNode node =
-        new WorkerNode(config, network, leaseNetwork, releaseSource, meters, scriptLog);
+        new WorkerNode(
+            config, network, leaseNetwork, releaseSource, meters, scriptLog, directEndpoints);
     node.leaseRenewer.start();
     HeapUsage.addPauseListener(node.leaseRenewer);
     for (int index = 0; index < config.executorCount(); index++) {
-      node.startExecutor();
+      node.startExecutor(index);
     }
     node.registerGauge(
         meters,
@@ -192,6 +203,17 @@ public final class WorkerNode implements AutoCloseable {
                 engine.loadRelease(new Release(0, Map.of(), new ReleaseManifest(List.of())));
               }
             });
+  }
+
+  /** Returns what accepts the direct links to the executor in {@code slot}, or null. */
+  public NettyNetwork.@Nullable Service findDirectService(int slot) {
+    return executors.stream()
+        .filter(running -> running.slot() == slot)
+        .map(
+            running ->
+                new NettyNetwork.Service(running.loop(), running.executor()::acceptDirectLink))
+        .findFirst()
+        .orElse(null);
   }
 
   public GatewayLinks getGatewayLinks() {
@@ -291,7 +313,8 @@ public final class WorkerNode implements AutoCloseable {
     }
   }
 
-  private synchronized void startExecutor() {
+  /** A replacement takes the {@code slot} of the executor that failed. */
+  private synchronized void startExecutor(int slot) {
     int number = ++startedExecutorCount;
     NettyEventLoop loop =
         new NettyEventLoop(
@@ -317,10 +340,11 @@ public final class WorkerNode implements AutoCloseable {
                 metrics,
                 scriptLog,
                 memory,
-                config.executorLimits()),
+                config.executorLimits(),
+                directEndpoints.apply(slot)),
             history);
     synchronized (servedShardIds) {
-      executors.add(new RunningExecutor(executor, loop, engine, history, number));
+      executors.add(new RunningExecutor(executor, loop, engine, history, number, slot));
       executor.serveShards(Set.copyOf(servedShardIds));
     }
     executor.start();
@@ -335,7 +359,7 @@ public final class WorkerNode implements AutoCloseable {
         .ifPresent(
             failed -> {
               failed.executor().close();
-              startExecutor();
+              startExecutor(failed.slot());
               executors.remove(failed);
               closeResources(failed);
             });

@@ -11,6 +11,7 @@ import dev.leasehold.protocol.shard.WorldSettings;
 import dev.leasehold.script.limits.HeapUsage;
 import dev.leasehold.transport.Connection;
 import dev.leasehold.transport.EventLoop;
+import dev.leasehold.worker.executor.DirectEndpoint;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.lang.reflect.Method;
 import java.time.Duration;
@@ -34,7 +35,13 @@ class WorkerNodeTest {
             this::connect,
             _ -> new CompletableFuture<>(),
             new SimpleMeterRegistry(),
-            _ -> {})) {
+            _ -> {},
+            _ ->
+                new DirectEndpoint(
+                    "worker-0",
+                    () -> {
+                      throw new IllegalStateException("No object runs");
+                    }))) {
       firstRenewal.get(60, TimeUnit.SECONDS);
 
       // Its public callers collect only in a nearly full heap.

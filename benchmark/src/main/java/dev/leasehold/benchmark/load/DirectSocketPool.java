@@ -15,6 +15,7 @@ import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler.ClientHandshakeStateEvent;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -28,7 +29,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A pool of real sockets. */
-final class DirectSocketPool implements SocketPool {
+public final class DirectSocketPool implements SocketPool {
   private static final Logger LOGGER = LoggerFactory.getLogger(DirectSocketPool.class);
   private static final int MAX_MESSAGE_BYTES = 1 << 20;
 
@@ -40,7 +41,7 @@ final class DirectSocketPool implements SocketPool {
   private final SslContext sslContext;
   private final Map<Integer, Channel> channels = new HashMap<>();
 
-  DirectSocketPool(EventLoop loop, @Nullable Path authorityFile, Listener listener)
+  public DirectSocketPool(EventLoop loop, @Nullable Path authorityFile, Listener listener)
       throws IOException {
     SslContextBuilder tls = SslContextBuilder.forClient();
     sslContext = (authorityFile == null ? tls : tls.trustManager(authorityFile.toFile())).build();
@@ -123,7 +124,7 @@ final class DirectSocketPool implements SocketPool {
     loop.execute(listener::onEcho);
   }
 
-  private final class FrameHandler extends SimpleChannelInboundHandler<TextWebSocketFrame> {
+  private final class FrameHandler extends SimpleChannelInboundHandler<WebSocketFrame> {
     private final int socketId;
 
     FrameHandler(int socketId) {
@@ -138,7 +139,7 @@ final class DirectSocketPool implements SocketPool {
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, TextWebSocketFrame frame) {
+    protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
       listener.onMessage(socketId, frame.content());
     }
 

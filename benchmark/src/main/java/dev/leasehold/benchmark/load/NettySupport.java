@@ -12,12 +12,12 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 
 /** Selects epoll, whose timers are finer than a millisecond, where it is available. */
-final class NettySupport {
+public final class NettySupport {
   private static final int CONNECT_TIMEOUT_MILLIS = 5000;
 
   private NettySupport() {}
 
-  static EventLoopGroup createGroup(int threadCount) {
+  public static EventLoopGroup createGroup(int threadCount) {
     return new MultiThreadIoEventLoopGroup(
         threadCount,
         new DefaultThreadFactory("load", true),

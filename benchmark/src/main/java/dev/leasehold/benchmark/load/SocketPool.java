@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.net.URI;
 
 /** Numbered WebSocket connections that are used from, and report on, one event loop. */
-interface SocketPool {
+public interface SocketPool {
   /** Receives a pool's events. Each {@link #connect} ends in exactly one {@link #onClosed}. */
   interface Listener {
     void onConnected(int socketId);

@@ -147,13 +147,15 @@ declare module "leasehold" {
   }
 
   /** What a view may use. Any change to the state, at any depth, fails. */
-  export interface ViewContext<S = any> {
+  export interface ViewContext<S = any, V = any> {
     readonly id: ObjectId;
     /** The calling or sending object, or the token's subject; `null` in a tick or timer. */
     readonly caller: string | null;
     /** The ID of the command that began the chain; `null` in a tick or timer. */
     readonly callId: string | null;
     readonly state: Readonly<S>;
+    /** The state that is not saved. Only signals and frames change it; other code reads copies. */
+    readonly volatile: Readonly<V>;
     /** The object's version before this turn. */
     readonly version: number;
     readonly holder: ObjectId | null;
@@ -168,12 +170,39 @@ declare module "leasehold" {
   }
 
   /** What other read-only code may use. */
-  export interface QueryContext<S = any> extends ViewContext<S> {
+  export interface QueryContext<S = any, V = any> extends ViewContext<S, V> {
     /** Runs a method or query once. Other handlers may change the state while this one waits. */
     call(id: ObjectId, method: string, args?: unknown): Promise<any>;
   }
 
-  export interface Context<S = any> extends Omit<QueryContext<S>, "state"> {
+  /** What signals and frames may use. They change nothing that is saved. */
+  export interface VolatileContext<S = any, V = any> extends Omit<ViewContext<S, V>, "volatile"> {
+    volatile: V;
+    /** In a frame, the time since the previous one. */
+    readonly elapsedMs: number;
+    /** Runs a signal of each object at most once, after this object's turns so far are saved. */
+    signal(idOrIds: ObjectId | readonly ObjectId[], name: string, args?: unknown): void;
+  }
+
+  /** An absent coordinate is 0. Clients get each rounded to 0.01. */
+  export interface Position {
+    x?: number;
+    y?: number;
+    z?: number;
+    heading?: number;
+  }
+
+  /** Shows each client the entities near the one whose ID is its subject. */
+  export interface SpatialView<S = any, V = any> {
+    /** Returns the entities by ID. Clients get all their properties. */
+    entities(ctx: ViewContext<S, V>): Record<string, { position?: Position }>;
+    radius: number;
+    /** Returns up to 32 objects of this type whose entities can be in sight, or to which an entity can move. */
+    neighbors?(ctx: ViewContext<S, V>): readonly ObjectId[];
+  }
+
+  export interface Context<S = any, V = any>
+    extends Omit<QueryContext<S, V>, "state">, Pick<VolatileContext, "signal"> {
     state: S;
     readonly balances: Balances;
     /** Sends a one-way message, exactly once if this turn is saved. */
@@ -217,7 +246,7 @@ declare module "leasehold" {
   /** `true` allows the events since the player's first subscription, and `{history: true}` also earlier ones. */
   export type Admission = boolean | { history: boolean };
 
-  export interface ObjectDefinition<S> {
+  export interface ObjectDefinition<S, V = any> {
     /** Returns the first state, whose type `ctx.state` then has. Synchronous. */
     init?(ctx: Context<unknown>, args: any): S;
     /** Default 1. */
@@ -230,30 +259,41 @@ declare module "leasehold" {
     autoCreate?: boolean;
     /** Default 2000. */
     tickIntervalMs?: number;
-    tick?(ctx: Context<NoInfer<S>>): unknown;
-    methods?: Record<string, (ctx: Context<NoInfer<S>>, args: any) => unknown>;
+    tick?(ctx: Context<NoInfer<S>, NoInfer<V>>): unknown;
+    methods?: Record<string, (ctx: Context<NoInfer<S>, NoInfer<V>>, args: any) => unknown>;
     /** Read-only; they may call only other queries. */
-    queries?: Record<string, (ctx: QueryContext<NoInfer<S>>, args: any) => unknown>;
+    queries?: Record<string, (ctx: QueryContext<NoInfer<S>, NoInfer<V>>, args: any) => unknown>;
     /** Synchronous queries of this object alone. Clients can watch them, and get each change of the result. */
-    views?: Record<string, (ctx: ViewContext<NoInfer<S>>, args: any) => unknown>;
-    /** What player tokens may call or watch: on any object, or only their own. The key `events` permits subscribing. */
+    views?: Record<string, (ctx: ViewContext<NoInfer<S>, NoInfer<V>>, args: any) => unknown>;
+    /** Returns the volatile state, whose type `ctx.volatile` then has. It runs at each activation that no handoff precedes. */
+    initVolatile?(ctx: Omit<VolatileContext<NoInfer<S>>, "volatile">): V;
+    /** Synchronous handlers of `client.signal` and `ctx.signal`. A throw undoes one. */
+    signals?: Record<string, (ctx: VolatileContext<NoInfer<S>, NoInfer<V>>, args: any) => void>;
+    /** The period of `frame`, and of updates of the volatile state: 10 to 1000. Default 100 with `frame` or `spatialViews`. */
+    frameIntervalMs?: number;
+    /** Runs while the object is active. Missed frames are skipped. */
+    frame?(ctx: VolatileContext<NoInfer<S>, NoInfer<V>>): void;
+    spatialViews?: Record<string, SpatialView<NoInfer<S>, NoInfer<V>>>;
+    /** What player tokens may call, signal or watch: on any object, or only their own. The key `events` permits subscribing. */
     playerAccess?: Record<string, "any" | "self">;
     /** Runs on the object that is a player token's subject, before that client's calls. */
-    onConnect?(ctx: Context<NoInfer<S>>, session: Session): unknown;
+    onConnect?(ctx: Context<NoInfer<S>, NoInfer<V>>, session: Session): unknown;
     /** Runs once after each `onConnect` has ended, when the client has had no connection for 10 s. */
-    onDisconnect?(ctx: Context<NoInfer<S>>, session: Session): unknown;
+    onDisconnect?(ctx: Context<NoInfer<S>, NoInfer<V>>, session: Session): unknown;
     /** Decides a player's subscription that `playerAccess.events` permits. */
-    canSubscribe?(ctx: QueryContext<NoInfer<S>>, subject: ObjectId): Admission | Promise<Admission>;
+    canSubscribe?(ctx: QueryContext<NoInfer<S>, NoInfer<V>>, subject: ObjectId): Admission | Promise<Admission>;
     /** Returning `false` refuses the exchange. */
-    canGive?(ctx: QueryContext<NoInfer<S>>, leg: Leg): boolean | void;
-    canReceive?(ctx: QueryContext<NoInfer<S>>, leg: Leg): boolean | void;
+    canGive?(ctx: QueryContext<NoInfer<S>, NoInfer<V>>, leg: Leg): boolean | void;
+    canReceive?(ctx: QueryContext<NoInfer<S>, NoInfer<V>>, leg: Leg): boolean | void;
     /** Runs once per leg, after the decision. An error does not undo the exchange. */
-    onGiven?(ctx: Context<NoInfer<S>>, leg: Leg): void;
-    onReceived?(ctx: Context<NoInfer<S>>, leg: Leg): void;
+    onGiven?(ctx: Context<NoInfer<S>, NoInfer<V>>, leg: Leg): void;
+    onReceived?(ctx: Context<NoInfer<S>, NoInfer<V>>, leg: Leg): void;
   }
 
   /** Declares the type that `scripts/<type>.js` exports as its default. */
-  export function defineObject<S = Record<string, any>>(definition: ObjectDefinition<S>): ObjectDefinition<S>;
+  export function defineObject<S = Record<string, any>, V = Record<string, any>>(
+    definition: ObjectDefinition<S, V>,
+  ): ObjectDefinition<S, V>;
 }
 
 declare const console: Record<

@@ -1,16 +1,20 @@
 package dev.leasehold.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.ByteArrayOutputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.WebSocket;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
@@ -43,6 +47,9 @@ final class Connection {
 
   /** Pings at these distances report an upload's progress, so later data excuses no silence. */
   private static final int PING_AFTER_CHARACTERS = 16_384;
+
+  /** Signals are dropped while the gateway has not confirmed this much: they would arrive late. */
+  private static final int MAX_UNCONFIRMED_CHARACTERS = 1 << 20;
 
   interface Listener {
     void onOpen(Connection connection);
@@ -122,10 +129,25 @@ final class Connection {
     long requestId = nextRequestId++;
     // The ID comes first, so that the server can attribute an error in the rest of the message.
     String text = Json.MAPPER.createObjectNode().put("id", requestId).setAll(request).toString();
-    sentLength += text.length();
     requests.put(
         requestId,
-        new PendingRequest(responseHandler, !request.has("object"), System.nanoTime(), sentLength));
+        new PendingRequest(
+            responseHandler,
+            !request.has("object"),
+            System.nanoTime(),
+            sentLength + text.length()));
+    sendText(text);
+    return requestId;
+  }
+
+  void sendSignal(JsonNode request) {
+    if (sentLength - confirmedLength <= MAX_UNCONFIRMED_CHARACTERS) {
+      sendText(request.toString());
+    }
+  }
+
+  private void sendText(String text) {
+    sentLength += text.length();
     lastSend = lastSend.thenCompose(webSocket -> webSocket.sendText(text, true));
     lastSend.whenComplete(
         (webSocket, error) -> {
@@ -136,7 +158,6 @@ final class Connection {
     if (sentLength - Math.max(confirmedLength, lastPingOffset) > PING_AFTER_CHARACTERS) {
       sendPing();
     }
-    return requestId;
   }
 
   void close() {
@@ -212,25 +233,62 @@ final class Connection {
     }
   }
 
+  /** A binary update has a marker, the length and text of the watch's ID, and the changes. */
+  private void dispatchUpdate(byte[] message) {
+    try {
+      listener.onNotification(
+          Json.MAPPER
+              .createObjectNode()
+              .put("watch", Long.parseLong(new String(message, 2, message[1], UTF_8)))
+              .put("changes", Arrays.copyOfRange(message, 2 + message[1], message.length)));
+    } catch (RuntimeException e) {
+      fail("cannot handle a binary update: " + e);
+    }
+  }
+
   private final class Receiver implements WebSocket.Listener {
     private final StringBuilder partialText = new StringBuilder();
+    private final ByteArrayOutputStream partialBytes = new ByteArrayOutputStream();
 
     @Override
     public CompletionStage<?> onText(WebSocket webSocket, CharSequence data, boolean last) {
-      return CompletableFuture.runAsync(
+      return receivePart(
+          webSocket,
           () -> {
-            if (closed) {
-              return;
-            }
-            silentIntervalCount = 0;
-            idleMillis = 0;
-            listener.onInput(Connection.this);
             partialText.append(data);
-            webSocket.request(1);
             if (last) {
               String text = partialText.toString();
               partialText.setLength(0);
               dispatchMessage(text);
+            }
+          });
+    }
+
+    @Override
+    public CompletionStage<?> onBinary(WebSocket webSocket, ByteBuffer data, boolean last) {
+      return receivePart(
+          webSocket,
+          () -> {
+            byte[] part = new byte[data.remaining()];
+            data.get(part);
+            partialBytes.writeBytes(part);
+            if (last) {
+              byte[] message = partialBytes.toByteArray();
+              partialBytes.reset();
+              dispatchUpdate(message);
+            }
+          });
+    }
+
+    private CompletionStage<?> receivePart(WebSocket webSocket, Runnable reader) {
+      return CompletableFuture.runAsync(
+          () -> {
+            if (!closed) {
+              silentIntervalCount = 0;
+              idleMillis = 0;
+              listener.onInput(Connection.this);
+              webSocket.request(1);
+              reader.run();
             }
           },
           executor);

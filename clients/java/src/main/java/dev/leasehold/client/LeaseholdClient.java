@@ -1,5 +1,6 @@
 package dev.leasehold.client;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.time.Duration;
@@ -14,6 +15,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * A thread-safe client that hides failovers: it assigns call IDs, retries across gateways and
@@ -44,7 +46,8 @@ public final class LeaseholdClient implements AutoCloseable {
                 builder.gateways, builder.tokenSupplier, builder.pingInterval, monotonicMillis),
             new ServerClock(monotonicMillis, wallMillis),
             httpClient,
-            executor);
+            executor,
+            builder.signalErrorListener);
     executor.execute(session::connect);
   }
 
@@ -124,11 +127,28 @@ public final class LeaseholdClient implements AutoCloseable {
       Consumer<ViewUpdate> listener) {
     Watch watch =
         new Watch(
-            PendingCall.createWatchRequest(objectId, view, arguments, caller),
+            PendingCall.createRequest("watch", objectId, "view", view, arguments, caller),
             listener,
             closed -> executor.execute(() -> session.watches.removeWatch(closed)));
     runInSession(() -> session.watches.addWatch(watch, callTimeout));
     return awaitResult(watch.started);
+  }
+
+  /**
+   * Runs a signal of the object at most once. There is no response, and it is lost in a failure.
+   *
+   * @param arguments anything that Jackson can serialize; null means <code>{}</code>
+   */
+  public void signal(String objectId, String name, @Nullable Object arguments) {
+    signal(objectId, name, arguments, null);
+  }
+
+  /** Like the other overload, on behalf of {@code caller}. That needs a service or admin token. */
+  public void signal(
+      String objectId, String name, @Nullable Object arguments, @Nullable String caller) {
+    JsonNode request =
+        PendingCall.createRequest("signal", objectId, "signal", name, arguments, caller);
+    runInSession(() -> session.signals.sendSignal(request));
   }
 
   /**
@@ -291,6 +311,10 @@ public final class LeaseholdClient implements AutoCloseable {
     private final HttpClient.Builder httpClientBuilder = HttpClient.newBuilder();
     private Duration callTimeout = Duration.ofSeconds(30);
     private Duration pingInterval = Duration.ofMillis(150);
+    private Consumer<LeaseholdException> signalErrorListener =
+        error ->
+            LoggerFactory.getLogger(LeaseholdClient.class)
+                .warn("A signal was dropped: {}", error.getMessage());
 
     private Builder(List<URI> gateways, Supplier<String> tokenSupplier) {
       if (gateways.isEmpty()) {
@@ -312,6 +336,15 @@ public final class LeaseholdClient implements AutoCloseable {
      */
     public Builder pingInterval(Duration interval) {
       pingInterval = interval;
+      return this;
+    }
+
+    /**
+     * Sets what gets some of the signals' refusals, such as that of a misspelled name. By default
+     * they are logged.
+     */
+    public Builder onSignalError(Consumer<LeaseholdException> listener) {
+      signalErrorListener = listener;
       return this;
     }
 

@@ -62,14 +62,21 @@ final class PendingCall {
     }
   }
 
-  /** Returns the request that watches {@code view}. It has the limits of a call. */
-  static ObjectNode createWatchRequest(
-      String objectId, String view, @Nullable Object arguments, @Nullable String caller) {
+  /**
+   * Returns a request without a call ID, which has {@code name} as the member {@code nameMember}.
+   */
+  static ObjectNode createRequest(
+      String operation,
+      String objectId,
+      String nameMember,
+      String name,
+      @Nullable Object arguments,
+      @Nullable String caller) {
     CallOptions options =
         caller == null ? CallOptions.DEFAULTS : CallOptions.DEFAULTS.withCaller(caller);
-    ObjectNode request = new PendingCall(objectId, view, arguments, options).request;
+    ObjectNode request = new PendingCall(objectId, name, arguments, options).request;
     request.remove("method");
-    return request.put("op", "watch").put("view", view);
+    return request.put("op", operation).put(nameMember, name);
   }
 
   /** Returns false if a request with {@code name} could end the connection. */

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Consumer;
 
 /**
  * Keeps calls, subscriptions and watches alive across the connections of a {@link Connector}.
@@ -21,6 +22,8 @@ import java.util.concurrent.ScheduledExecutorService;
  */
 final class Session implements Connector.Listener {
   final WatchTable watches;
+  final SignalSender signals;
+  private final Consumer<LeaseholdException> signalErrorListener;
   private final Connector connector;
   private final ServerClock serverClock;
   private final UnresolvedCalls unresolvedCalls = new UnresolvedCalls();
@@ -38,8 +41,11 @@ final class Session implements Connector.Listener {
       Connector.Settings settings,
       ServerClock serverClock,
       HttpClient httpClient,
-      ScheduledExecutorService executor) {
+      ScheduledExecutorService executor,
+      Consumer<LeaseholdException> signalErrorListener) {
     connector = new Connector(settings, httpClient, executor, this);
+    signals = new SignalSender(connector);
+    this.signalErrorListener = signalErrorListener;
     this.serverClock = serverClock;
     this.executor = executor;
     watches = new WatchTable(connector, executor, this::reconnectIfNeeded);
@@ -112,6 +118,13 @@ final class Session implements Connector.Listener {
     if (message.has("watch")) {
       watches.handleMessage(message.path("watch").asLong(), message);
       return;
+    } else if (message.has("signal")) {
+      if (!reconnectIfNeeded(message.path("error"))) {
+        LeaseholdException error =
+            LeaseholdException.fromProblem(message.path("error"), null, /* isSuppliedId= */ false);
+        Threads.CALLBACKS.execute(() -> signalErrorListener.accept(error));
+      }
+      return;
     }
     Subscription subscription = subscriptions.get(message.path("object").asText());
     if (subscription == null) {
@@ -152,6 +165,7 @@ final class Session implements Connector.Listener {
     updateSubject(identity.path("subject").asText());
     serverClock.synchronize(identity.path("serverTime").asLong());
     subscriptions.values().forEach(subscription -> sendSubscription(subscription, 0));
+    signals.sendWaitingSignals();
     watches.resendWatches();
     calls.forEach(call -> sendCall(call, 0));
   }

@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 /** What a {@link Watch} delivers. */
 public sealed interface ViewUpdate {
   /**
-   * The view at the object's committed {@code version}.
+   * The view at the object's committed {@code version}. For a spatial view, that is the frame's
+   * Unix time in milliseconds.
    *
    * @param value must not be modified, because it shares its unchanged parts with other values
    * @param patch the JSON Patch (RFC 6902) from the listener's previous value; null after a

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -29,17 +30,20 @@ public final class Watch implements AutoCloseable {
   // Belong to WatchTable.
   long requestId;
   int retryCount;
+  EntityDecoder decoder = new EntityDecoder();
   @Nullable String lastErrorMessage;
 
   private final Consumer<ViewUpdate> listener;
   private final Consumer<Watch> remover;
   private final Queue<ViewUpdate> queue = new ArrayDeque<>();
   private volatile ViewUpdate.@Nullable Change latest;
+  private volatile String objectId;
   private boolean isDraining;
   private boolean isClosed;
 
   Watch(ObjectNode request, Consumer<ViewUpdate> listener, Consumer<Watch> remover) {
     this.request = request;
+    objectId = request.path("object").asText();
     this.listener = listener;
     this.remover = remover;
   }
@@ -47,6 +51,11 @@ public final class Watch implements AutoCloseable {
   /** Returns the latest value and its version, which the listener may not have received yet. */
   public ViewUpdate.Change getLatest() {
     return requireNonNull(latest);
+  }
+
+  /** Returns the watched object. For a spatial view, that is the zone with the caller's entity. */
+  public String getObjectId() {
+    return objectId;
   }
 
   /** Ends the watch. A listener invocation that has already begun may still be running. */
@@ -57,6 +66,14 @@ public final class Watch implements AutoCloseable {
       queue.clear();
     }
     remover.accept(this);
+  }
+
+  JsonNode decodeUpdate(byte[] changes) {
+    JsonNode update = decoder.decodeUpdate(ByteBuffer.wrap(changes));
+    // The next attempt begins in the zone to which the watch has followed its entity.
+    objectId = update.path("zoneId").asText(objectId);
+    request.put("object", objectId);
+    return update;
   }
 
   void acceptSnapshot(JsonNode value, long version) {
@@ -102,7 +119,7 @@ public final class Watch implements AutoCloseable {
         listener.accept(next);
       } catch (Throwable e) {
         // If this thread ended, no other would start, and delivery would stop.
-        LOG.error("Listener for a view of {} threw", request.path("object").asText(), e);
+        LOG.error("Listener for a view of {} threw", objectId, e);
       }
     }
   }

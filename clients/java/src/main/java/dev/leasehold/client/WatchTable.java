@@ -4,6 +4,7 @@ import static dev.leasehold.client.Backoff.computeBackoffMillis;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.BinaryNode;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -72,11 +73,16 @@ final class WatchTable {
   }
 
   /** Takes the response to the request {@code requestId}, or a later message of that watch. */
-  void handleMessage(long requestId, JsonNode message) {
+  void handleMessage(long requestId, JsonNode received) {
     Watch watch = watchesByRequestId.get(requestId);
-    if (watch == null) {
+    // The response for a spatial view is followed by its first value.
+    if (watch == null || received.has("spatial")) {
       return;
     }
+    JsonNode message =
+        received.get("changes") instanceof BinaryNode changes
+            ? watch.decodeUpdate(changes.binaryValue())
+            : received;
     long version = message.path("version").asLong();
     if (message.has("error")) {
       handleError(watch, message.path("error"));
@@ -104,6 +110,7 @@ final class WatchTable {
           connection.sendRequest(
               watch.request, response -> handleMessage(response.path("id").asLong(), response));
       watchesByRequestId.put(watch.requestId, watch);
+      watch.decoder = new EntityDecoder();
     }
   }
 

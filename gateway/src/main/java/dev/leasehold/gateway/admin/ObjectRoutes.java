@@ -27,6 +27,7 @@ import dev.leasehold.protocol.shard.ShardResponse.ObjectSummary;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Lists, moves, edits and quarantines objects, and lists and cancels their suspended handlers. */
@@ -129,7 +130,11 @@ final class ObjectRoutes {
             "queries",
             type == null ? List.of() : type.queries(),
             "views",
-            type == null ? List.of() : type.views()));
+            type == null ? List.of() : type.views(),
+            "signals",
+            type == null ? List.of() : type.listSignals(),
+            "spatialViews",
+            type == null ? Set.of() : type.getSpatialViews().keySet()));
   }
 
   private static @Nullable String findQuarantineReason(ObjectHeader header) {

@@ -6,6 +6,7 @@ import dev.leasehold.gateway.http.Routes;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.control.ControlChange;
 import dev.leasehold.protocol.shard.WorldSettings;
+import java.util.Collection;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +60,12 @@ final class SettingsRoutes {
             .flatMap(number -> cluster.fetchRelease(number).manifest().types().stream())
             .flatMap(
                 type ->
-                    Stream.concat(type.methods().stream(), type.queries().stream())
+                    Stream.of(
+                            type.methods(),
+                            type.queries(),
+                            type.listSignals(),
+                            type.getSpatialViews().keySet())
+                        .flatMap(Collection::stream)
                         .map(name -> type.name() + "." + name))
             .anyMatch(method::equals);
   }

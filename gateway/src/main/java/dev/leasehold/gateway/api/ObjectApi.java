@@ -18,6 +18,7 @@ import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.auth.Role;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ObjectRequest;
+import dev.leasehold.protocol.object.Signal;
 import dev.leasehold.protocol.object.WatchRequest;
 import dev.leasehold.protocol.shard.CallKey;
 import dev.leasehold.protocol.shard.GatewayMessage.CallMode;
@@ -222,6 +223,26 @@ public final class ObjectApi {
 
   void startWatch(Watch watch) {
     forwarder.startWatch(watch);
+  }
+
+  /**
+   * Sends a signal, whose name is the invocation's method, or throws an {@link ApiException}.
+   * {@code onRefusal} may learn why it did not reach its object.
+   */
+  void sendSignal(
+      Principal principal, InvocationRequest invocation, Consumer<ObjectReply.Failure> onRefusal) {
+    requireRunning();
+    Signal signal =
+        invocation
+            .arguments()
+            .toSignal(
+                invocation.method(),
+                resolveCaller(principal, invocation),
+                principal.role() == Role.PLAYER);
+    if (signal.isFromPlayer()) {
+      quotas.chargeSignal(principal.subject(), signal.arguments().length, loop.getNanoTime());
+    }
+    forwarder.getRoutes().sendSignal(invocation.objectId(), signal, onRefusal);
   }
 
   /** Adds the size of a watch's first value to the cost of a player's request. */

@@ -92,6 +92,17 @@ final class PlayerSession {
             byteCount, requireNonNull(attachment).getAttemptCount(), action, refusal));
   }
 
+  /** Refuses a signal that would wait in the half of the queue that is reserved for requests. */
+  void requireSignalCapacity(int byteCount) {
+    if (waitingBytes + byteCount > MAX_WAITING_BYTES / 2) {
+      throw new ApiException(
+          ErrorCode.OVERLOADED,
+          "too many signals wait for the session to start",
+          "rate_limited",
+          null);
+    }
+  }
+
   private void addRequest(WaitingRequest request) {
     waitingBytes += request.byteCount() + REQUEST_OVERHEAD_BYTES;
     waitingRequests.add(request);

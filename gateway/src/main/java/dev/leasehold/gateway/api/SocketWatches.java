@@ -1,5 +1,7 @@
 package dev.leasehold.gateway.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.gateway.auth.PlayerQuotas;
 import dev.leasehold.gateway.auth.Principal;
@@ -8,6 +10,7 @@ import dev.leasehold.gateway.http.WebSocketConnection;
 import dev.leasehold.gateway.json.JsonInput;
 import dev.leasehold.gateway.json.JsonOutput;
 import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ViewMessage;
 import java.nio.ByteBuffer;
@@ -23,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 /** The watches of one WebSocket, each named by the ID of the request that began it. */
 final class SocketWatches {
   private static final int MAX_WATCHES = 100_000;
+
+  /** A binary update has one byte for the length. */
+  private static final int MAX_ID_BYTES = 255;
 
   /** The capacity reserved for the members around a message's payload. */
   private static final int ENVELOPE_BYTES = 96;
@@ -52,6 +58,8 @@ final class SocketWatches {
     ByteBuffer key = ByteBuffer.wrap(request.getIdJson());
     if (watchesById.containsKey(key)) {
       throw JsonInput.createError("id is that of an open watch");
+    } else if (request.getIdJson().length > MAX_ID_BYTES) {
+      throw JsonInput.createError("the id of a watch must have at most " + MAX_ID_BYTES + " bytes");
     } else if (watchesById.size() >= MAX_WATCHES) {
       throw new ApiException(
           ErrorCode.FORBIDDEN,
@@ -132,6 +140,27 @@ final class SocketWatches {
     @Override
     public void onPatch(ViewMessage.Patch patch) {
       sendUpdate(patch.version(), "patch", patch.operations());
+    }
+
+    @Override
+    public boolean acceptsEntities() {
+      return !socket.hasBacklog() && isTokenValid.getAsBoolean();
+    }
+
+    @Override
+    public void onEntities(ByteWriter changes) {
+      if (!isStarted) {
+        isStarted = true;
+        api.chargeSnapshot(principal, changes.size());
+        socket.limitBacklog();
+        socket.sendMessage(
+            socket
+                .createMessage(ENVELOPE_BYTES)
+                .putJson("id", idJson)
+                .putJson("result", "{}".getBytes(UTF_8))
+                .putJson("spatial", "true".getBytes(UTF_8)));
+      }
+      socket.sendBinaryUpdate(idJson, changes);
     }
 
     @Override

@@ -28,6 +28,7 @@ final class WebSocketRequest {
   private byte @Nullable [] idJson;
   private @Nullable String method;
   private @Nullable String view;
+  @Nullable String signal;
   private byte @Nullable [] watchIdJson;
   private @Nullable String callId;
   private @Nullable String caller;
@@ -44,7 +45,7 @@ final class WebSocketRequest {
       }
       throw error;
     }
-    if (idJson == null) {
+    if (idJson == null && !isSignal()) {
       throw JsonInput.createError("id is required");
     }
   }
@@ -68,6 +69,21 @@ final class WebSocketRequest {
     return new InvocationRequest(
         requireMember("object", objectId),
         requireMember("view", view),
+        arguments,
+        null,
+        caller,
+        timeoutMillis);
+  }
+
+  boolean isSignal() {
+    return "signal".equals(operation);
+  }
+
+  /** The invocation's method is the signal. */
+  InvocationRequest toSignalInvocation() {
+    return new InvocationRequest(
+        requireMember("object", objectId),
+        requireMember("signal", signal),
         arguments,
         null,
         caller,
@@ -100,6 +116,7 @@ final class WebSocketRequest {
         case "object" -> objectId = readString(parser);
         case "method" -> method = readString(parser);
         case "view" -> view = readString(parser);
+        case "signal" -> signal = readString(parser);
         case "watch" -> watchIdJson = readId(parser, message);
         case "args" -> arguments = Arguments.readMember(parser, message);
         case "callId" -> callId = readString(parser);

@@ -1,6 +1,7 @@
 package dev.leasehold.gateway.api;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.gateway.auth.Authenticator;
@@ -33,6 +34,9 @@ final class WebSocketSession implements WebSocketConnection.Listener {
   private static final int AUTHENTICATION_TIMEOUT_SECONDS = 10;
   private static final int MAX_SUBSCRIPTIONS = 100_000;
 
+  /** The number of refused signals that are reported between two timer events. */
+  private static final int MAX_SIGNAL_REFUSALS = 8;
+
   /** The capacity reserved for the members around a message's payload. */
   private static final int ENVELOPE_BYTES = 96;
 
@@ -55,6 +59,7 @@ final class WebSocketSession implements WebSocketConnection.Listener {
   private @Nullable Principal principal;
   private PlayerQuotas.@Nullable SessionShare quotaShare;
   private int unauthenticatedSeconds;
+  private long signalRefusalCount;
   private boolean hasSkippedEvents;
 
   /** While a token is being verified: the requests that were read after it, except pings. */
@@ -89,7 +94,7 @@ final class WebSocketSession implements WebSocketConnection.Listener {
       request.parseMessage(message);
       byte[] idJson = request.getIdJson();
       switch (WebSocketRequest.requireMember("op", request.operation)) {
-        case "call", "subscribe", "unsubscribe", "watch", "unwatch" ->
+        case "call", "signal", "subscribe", "unsubscribe", "watch", "unwatch" ->
             admitObjectRequest(request, message.length);
         case "authenticate" -> authenticate(request);
         case "ping" ->
@@ -97,7 +102,7 @@ final class WebSocketSession implements WebSocketConnection.Listener {
                 beginResult(idJson).putNumber("serverTime", api.getTimeMillis()).endObject());
         default ->
             throw JsonInput.createError(
-                "op must be call, subscribe, unsubscribe, watch, unwatch, authenticate or ping");
+                "op must be call, signal, subscribe, unsubscribe, watch, unwatch, authenticate or ping");
       }
     } catch (ApiException error) {
       refuseRequest(request, error);
@@ -118,6 +123,9 @@ final class WebSocketSession implements WebSocketConnection.Listener {
     if (session.admitRequest(requirePrincipal())) {
       runObjectRequest(request, byteCount);
     } else {
+      if (request.isSignal()) {
+        session.requireSignalCapacity(byteCount);
+      }
       session.deferRequest(
           byteCount,
           () -> runObjectRequest(request, byteCount),
@@ -148,6 +156,11 @@ final class WebSocketSession implements WebSocketConnection.Listener {
                     ? () -> readmitCall(request, byteCount)
                     : null,
                 reply -> sendReply(idJson, reply));
+        case "signal" ->
+            api.sendSignal(
+                requirePrincipal(),
+                request.toSignalInvocation(),
+                failure -> reportSignalRefusal(request, failure));
         case "subscribe" -> subscribe(request);
         case "watch" -> getWatches().startWatch(requirePrincipal(), request, getQuotaShare());
         case "unwatch" -> {
@@ -180,6 +193,7 @@ final class WebSocketSession implements WebSocketConnection.Listener {
 
   @Override
   public void onTimer() {
+    signalRefusalCount = 0;
     if (principal == null) {
       unauthenticatedSeconds += ClientConnection.TIMER_SECONDS;
     }
@@ -259,7 +273,27 @@ final class WebSocketSession implements WebSocketConnection.Listener {
 
   private void refuseRequest(WebSocketRequest request, ApiException error) {
     api.countRefusal(error);
-    sendReply(request.getIdJson(), error.getFailure());
+    if (request.isSignal()) {
+      reportSignalRefusal(request, error.getFailure());
+    } else {
+      sendReply(request.getIdJson(), error.getFailure());
+    }
+  }
+
+  /**
+   * A signal has no response. A few refusals are reported, so that a mistake does not go unseen.
+   */
+  private void reportSignalRefusal(WebSocketRequest request, ObjectReply.Failure failure) {
+    if (signalRefusalCount++ < MAX_SIGNAL_REFUSALS) {
+      socket.sendMessage(
+          socket
+              .createMessage(4 * ENVELOPE_BYTES)
+              .putString("signal", requireNonNullElse(request.signal, ""))
+              .putString("object", requireNonNullElse(request.objectId, ""))
+              .beginObject("error")
+              .putProblem(failure)
+              .endObject());
+    }
   }
 
   private void authenticate(WebSocketRequest request) {

@@ -30,6 +30,9 @@ public final class PlayerQuotas {
   /** The generic cell rate algorithm: the time at which each player's allowance is full again. */
   private final Map<String, Long> refillTimesNanos = new ConcurrentHashMap<>();
 
+  /** Signals have an allowance of their own, so that a flood of them delays no command. */
+  private final Map<String, Long> signalRefillTimesNanos = new ConcurrentHashMap<>();
+
   private final Map<String, Integer> subscriptionCounts = new ConcurrentHashMap<>();
 
   /** The connections that have subscriptions and a session key, by subject and key. */
@@ -116,15 +119,25 @@ public final class PlayerQuotas {
 
   /** Charges one request with {@code byteCount} bytes of arguments. A refused one costs nothing. */
   public void chargeRequest(String subject, int byteCount, long nowNanos) {
+    chargeAllowance(refillTimesNanos, "requests", subject, byteCount, nowNanos);
+  }
+
+  /** As {@link #chargeRequest}, for a signal. */
+  public void chargeSignal(String subject, int byteCount, long nowNanos) {
+    chargeAllowance(signalRefillTimesNanos, "signals", subject, byteCount, nowNanos);
+  }
+
+  private void chargeAllowance(
+      Map<String, Long> allowances, String unit, String subject, int byteCount, long nowNanos) {
     long costNanos = computeCostNanos(1 + byteCount / BYTES_PER_REQUEST);
-    refillTimesNanos.compute(
+    allowances.compute(
         subject,
         (_, refillNanos) -> {
           long debtNanos = refillNanos == null ? 0 : Math.max(0, refillNanos - nowNanos);
           if (debtNanos >= BURST_NANOS) {
             throw new ApiException(
                 ErrorCode.OVERLOADED,
-                "a player may send " + requestsPerSecond + " requests per second",
+                "a player may send " + requestsPerSecond + " " + unit + " per second",
                 "rate_limited",
                 null);
           }
@@ -154,6 +167,7 @@ public final class PlayerQuotas {
   /** Forgets the players whose allowance is full. */
   public void removeIdlePlayers(long nowNanos) {
     refillTimesNanos.values().removeIf(refillNanos -> refillNanos - nowNanos <= 0);
+    signalRefillTimesNanos.values().removeIf(refillNanos -> refillNanos - nowNanos <= 0);
   }
 
   public void acquireSubscription(String subject) {

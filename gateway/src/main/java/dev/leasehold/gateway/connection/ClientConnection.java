@@ -31,6 +31,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
   private static final int MAX_UNFLUSHED_BYTES = 64 << 10;
   private static final int CONGESTION_BYTES = 2 << 20;
   private static final int SOCKET_BUFFER_BYTES = 256 << 10;
+  private static final int BACKLOG_BYTES = 8 << 10;
 
   /** Netty's bookkeeping for one queued write, which dominates for small messages. */
   private static final int WRITE_OVERHEAD_BYTES = 96;
@@ -132,6 +133,16 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
   /** Returns whether so much output is unsent that optional output should be skipped. */
   public boolean isCongested() {
     return getUnsentBytes() > CONGESTION_BYTES;
+  }
+
+  /** Keeps little unsent output in the kernel, for a client that needs the latest values. */
+  public void limitBacklog() {
+    channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, (long) BACKLOG_BYTES);
+  }
+
+  /** Returns whether a value that is written now would wait behind earlier output. */
+  public boolean hasBacklog() {
+    return getUnsentBytes() - unflushedBytes > BACKLOG_BYTES;
   }
 
   private long getUnsentBytes() {

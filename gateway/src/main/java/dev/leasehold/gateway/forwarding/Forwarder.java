@@ -7,12 +7,14 @@ import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ObjectRequest;
+import dev.leasehold.protocol.object.WatchRequest;
 import dev.leasehold.protocol.shard.CallKey;
 import dev.leasehold.protocol.shard.GatewayMessage;
 import dev.leasehold.protocol.shard.LinkMessage;
 import dev.leasehold.protocol.shard.Message;
 import dev.leasehold.transport.EventLoop;
 import dev.leasehold.transport.Link;
+import dev.leasehold.transport.Network;
 import dev.leasehold.transport.ShardLinks;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -48,15 +50,29 @@ public final class Forwarder implements Link.Listener {
   private final Set<Integer> redirectingShardIds = new HashSet<>();
 
   private final List<ShardWatches> shardWatches = new ArrayList<>();
+  private final OwnerRoutes routes;
+  private final SpatialWatches spatialWatches;
   private final CallBudget budget = new CallBudget();
   private WorldView world = WorldView.INITIAL;
   private int subscriptionCount;
   private int watchCount;
   private boolean isUseCheckScheduled;
 
+  /** Creates a forwarder that can reach no executor directly. */
   public Forwarder(EventLoop loop, ShardLinks links) {
+    this(loop, links, (_, _, listener) -> loop.execute(listener::onClosed));
+  }
+
+  /** {@code directNetwork} connects to the address of an {@code OwnerAddress}. */
+  public Forwarder(EventLoop loop, ShardLinks links, Network directNetwork) {
     this.loop = loop;
     this.links = links;
+    routes = new OwnerRoutes(loop, directNetwork, this);
+    spatialWatches = new SpatialWatches(loop, this);
+  }
+
+  public OwnerRoutes getRoutes() {
+    return routes;
   }
 
   /** Learns the shard map, and returns the listener for the shard links. */
@@ -181,6 +197,8 @@ public final class Forwarder implements Link.Listener {
       shard.listSubscriptions().forEach(this::enforceAccess);
     }
     shardWatches.forEach(shard -> shard.listWatches().forEach(this::enforceWatchAccess));
+    spatialWatches.listWatches().forEach(this::enforceWatchAccess);
+    routes.listWatches().forEach(this::enforceWatchAccess);
   }
 
   /** Passes exactly one reply to {@code replyConsumer}, possibly before returning. */
@@ -221,7 +239,7 @@ public final class Forwarder implements Link.Listener {
     Runnable addWatch =
         () -> {
           enforceWatchAccess(watch);
-          watch.start(shardWatches.get(getShardId(watch.objectId)));
+          watch.start(selectSource(watch));
         };
     if (shardCalls.isEmpty()) {
       watch.fail(createNotConnectedFailure());
@@ -230,6 +248,17 @@ public final class Forwarder implements Link.Listener {
     } else {
       confirmRefusal(watch.objectId, refusal, watch::fail, addWatch);
     }
+  }
+
+  /** A route counts as a use of the links through its own watch of the owner. */
+  private WatchSource selectSource(Watch watch) {
+    WatchRequest request = watch.request;
+    if (!request.isForEntities() && world.hasSpatialView(watch.objectId, request.view())) {
+      return spatialWatches;
+    }
+    return !request.isForOwner() && world.hasVolatileState(watch.objectId)
+        ? routes.getRoute(watch.objectId).watches
+        : shardWatches.get(getShardId(watch.objectId));
   }
 
   /** The object's owner applies the rules of its own release to each update as well. */

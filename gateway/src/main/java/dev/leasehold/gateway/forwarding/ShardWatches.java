@@ -19,13 +19,14 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The watches of one shard's objects. Each new link gets them again, and answers with snapshots.
+ * The watches of one shard's objects, or of one {@link OwnerRoute}. Each new link gets them again,
+ * and answers with snapshots.
  */
-final class ShardWatches {
+final class ShardWatches implements WatchSource {
   private static final long CHECK_INTERVAL_NANOS = 100_000_000;
   private static final long START_TIMEOUT_NANOS = Call.DEFAULT_TIMEOUT_MILLIS * 1_000_000L;
 
-  private final int shardId;
+  private final String peerName;
   private final EventLoop loop;
   private final BooleanSupplier isCutOff;
   private final Set<Watch> watches = new LinkedHashSet<>();
@@ -41,16 +42,25 @@ final class ShardWatches {
   private long lastWatchId;
 
   ShardWatches(int shardId, EventLoop loop, BooleanSupplier isCutOff) {
-    this.shardId = shardId;
+    this("shard " + shardId, loop, isCutOff);
+  }
+
+  ShardWatches(String peerName, EventLoop loop, BooleanSupplier isCutOff) {
+    this.peerName = peerName;
     this.loop = loop;
     this.isCutOff = isCutOff;
+  }
+
+  boolean isEmpty() {
+    return watches.isEmpty();
   }
 
   List<Watch> listWatches() {
     return List.copyOf(watches);
   }
 
-  void addWatch(Watch watch) {
+  @Override
+  public void addWatch(Watch watch) {
     watches.add(watch);
     startDeadlinesNanos.put(watch, loop.getNanoTime() + START_TIMEOUT_NANOS);
     requestUpdates(watch);
@@ -73,24 +83,28 @@ final class ShardWatches {
     }
   }
 
-  void markStarted(Watch watch) {
+  @Override
+  public void markStarted(Watch watch) {
     startDeadlinesNanos.remove(watch);
   }
 
-  void removeWatch(Watch watch) {
+  @Override
+  public void removeWatch(Watch watch) {
     watches.remove(watch);
     startDeadlinesNanos.remove(watch);
     stopUpdates(watch);
   }
 
   /** A new ID keeps out the patches that were in transit when the watch was paused. */
-  void requestUpdates(Watch watch) {
+  @Override
+  public void requestUpdates(Watch watch) {
     watch.id = ++lastWatchId;
     watchesById.put(watch.id, watch);
     sendWatch(watch);
   }
 
-  void stopUpdates(Watch watch) {
+  @Override
+  public void stopUpdates(Watch watch) {
     if (watchesById.remove(watch.id) != null && link != null) {
       link.send(new GatewayMessage.Unwatch(watch.id));
     }
@@ -145,7 +159,7 @@ final class ShardWatches {
     isCheckScheduled = false;
     if (isCutOff.getAsBoolean()) {
       ObjectReply.Failure failure =
-          ApiException.createGatewayUnavailable("this gateway cannot reach shard " + shardId)
+          ApiException.createGatewayUnavailable("this gateway cannot reach " + peerName)
               .getFailure();
       listWatches().forEach(watch -> watch.fail(failure));
     }

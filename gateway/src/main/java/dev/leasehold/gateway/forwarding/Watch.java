@@ -2,6 +2,7 @@ package dev.leasehold.gateway.forwarding;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ViewMessage;
 import dev.leasehold.protocol.object.WatchRequest;
@@ -23,15 +24,28 @@ public final class Watch {
 
     void onPatch(ViewMessage.Patch patch);
 
+    /** Returns whether the client can take the next changes of a spatial view now. */
+    default boolean acceptsEntities() {
+      return !shouldPause();
+    }
+
+    /**
+     * Replaces {@link #onSnapshot} and {@link #onPatch} for a spatial view. The first call adds
+     * every visible entity. {@code changes} is valid only during the call.
+     */
+    default void onEntities(ByteWriter changes) {
+      throw new UnsupportedOperationException("This listener cannot watch a spatial view");
+    }
+
     /** The watch has ended. */
     void onFailure(ObjectReply.Failure failure);
   }
 
   final String objectId;
   final WatchRequest request;
-  private final Listener listener;
+  final Listener listener;
   private final List<Runnable> endActions = new ArrayList<>(2);
-  private @Nullable ShardWatches shard;
+  private @Nullable WatchSource shard;
   private boolean isEnded;
 
   /** Belongs to {@link ShardWatches}. It is 0 while the watch is paused. */
@@ -67,16 +81,16 @@ public final class Watch {
     }
   }
 
-  void start(ShardWatches shardWatches) {
+  void start(WatchSource source) {
     if (!isEnded) {
-      shard = shardWatches;
-      shardWatches.addWatch(this);
+      shard = source;
+      source.addWatch(this);
     }
   }
 
   void moveToShard(ShardWatches owner) {
     if (!owner.equals(shard)) {
-      requireNonNull(shard).transferWatch(this, owner);
+      ((ShardWatches) requireNonNull(shard)).transferWatch(this, owner);
       shard = owner;
     }
   }

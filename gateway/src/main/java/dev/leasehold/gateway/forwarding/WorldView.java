@@ -4,6 +4,7 @@ import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.auth.Role;
 import dev.leasehold.protocol.object.ObjectReply;
+import dev.leasehold.protocol.object.Signal;
 import dev.leasehold.protocol.object.WatchRequest;
 import dev.leasehold.protocol.release.Canary;
 import dev.leasehold.protocol.release.PlayerAccess;
@@ -87,17 +88,9 @@ public final class WorldView {
           new ObjectReply.Failure(
               ErrorCode.NOT_FOUND, "type " + type.name() + " has no method or query " + method));
     }
-    if (!isPermitted(role, subject, objectId, type.playerAccess().get(method))) {
-      return CallPlan.refuse(createForbiddenFailure(subject, objectId, method));
-    }
-    if (!settings.disabledMethods().isEmpty()
-        && settings.disabledMethods().contains(type.name() + "." + method)) {
-      return CallPlan.refuse(
-          new ObjectReply.Failure(
-              ErrorCode.FORBIDDEN,
-              "an operator has disabled " + type.name() + "." + method,
-              "method_disabled",
-              null));
+    ObjectReply.Failure refusal = findAccessRefusal(role, subject, objectId, type, method);
+    if (refusal != null) {
+      return CallPlan.refuse(refusal);
     }
     if (isQuery) {
       return CallPlan.QUERY;
@@ -108,6 +101,47 @@ public final class WorldView {
     return isPermitted(role, subject, objectId, PlayerAccess.SELF)
         ? CallPlan.allow(CallMode.CREATE)
         : CallPlan.PLAYER_ON_OTHER_OBJECT;
+  }
+
+  private ObjectReply.@Nullable Failure findAccessRefusal(
+      Role role, String subject, String objectId, TypeManifest type, String member) {
+    if (!isPermitted(role, subject, objectId, type.playerAccess().get(member))) {
+      return createForbiddenFailure(subject, objectId, member);
+    }
+    return !settings.disabledMethods().isEmpty()
+            && settings.disabledMethods().contains(type.name() + "." + member)
+        ? new ObjectReply.Failure(
+            ErrorCode.FORBIDDEN,
+            "an operator has disabled " + type.name() + "." + member,
+            "method_disabled",
+            null)
+        : null;
+  }
+
+  boolean hasVolatileState(String objectId) {
+    TypeManifest type = findType(objectId);
+    return type != null && type.volatileState() != null;
+  }
+
+  boolean hasSpatialView(String objectId, String view) {
+    TypeManifest type = findType(objectId);
+    return type != null && type.getSpatialViews().containsKey(view);
+  }
+
+  ObjectReply.@Nullable Failure findSignalRefusal(String objectId, Signal signal) {
+    TypeManifest type = findType(objectId);
+    if (type == null) {
+      return createUnknownTypeFailure(objectId);
+    } else if (!type.listSignals().contains(signal.name())) {
+      return new ObjectReply.Failure(
+          ErrorCode.NOT_FOUND, "type " + type.name() + " has no signal " + signal.name());
+    }
+    return findAccessRefusal(
+        signal.isFromPlayer() ? Role.PLAYER : Role.SERVICE,
+        signal.caller(),
+        objectId,
+        type,
+        signal.name());
   }
 
   public boolean hasSessionHook(String objectId) {
@@ -143,12 +177,17 @@ public final class WorldView {
 
   ObjectReply.@Nullable Failure findWatchRefusal(String objectId, WatchRequest request) {
     TypeManifest type = findType(objectId);
-    if (type != null && !type.views().contains(request.view())) {
+    if (type == null) {
+      return createUnknownTypeFailure(objectId);
+    } else if (request.isForOwner()) {
+      return null;
+    } else if (!type.views().contains(request.view())
+        && !type.getSpatialViews().containsKey(request.view())) {
       return new ObjectReply.Failure(
           ErrorCode.NOT_FOUND, "type " + type.name() + " has no view " + request.view());
     }
     Role role = request.isFromPlayer() ? Role.PLAYER : Role.SERVICE;
-    return planCall(role, request.subject(), objectId, request.view()).refusal();
+    return findAccessRefusal(role, request.subject(), objectId, type, request.view());
   }
 
   private static boolean isPermitted(

@@ -52,6 +52,11 @@ public final class WebSocketConnection extends SimpleChannelInboundHandler<WebSo
   private static final int SHORT_HEADER_BYTES = 4;
 
   private static final int FINAL_TEXT_FRAME = 0x81;
+  private static final int FINAL_BINARY_FRAME = 0x82;
+
+  /** No UTF-8 text has this byte, so no part of a message begins with it. */
+  private static final int BINARY_UPDATE_MARKER = 0xFF;
+
   private static final int SHORT_LENGTH_MARKER = 126;
   private static final int MAX_PART_BYTES = 8 << 10;
   private static final int PING_AFTER_SECONDS = 30;
@@ -130,7 +135,7 @@ public final class WebSocketConnection extends SimpleChannelInboundHandler<WebSo
   public void sendMessage(JsonOutput message) {
     ByteBuf text = message.finish();
     if (text.readableBytes() <= MAX_PART_BYTES && !isClosing) {
-      prependFrameHeader(text);
+      prependFrameHeader(text, FINAL_TEXT_FRAME);
       connection.write(text, text.readableBytes());
       return;
     }
@@ -160,6 +165,36 @@ public final class WebSocketConnection extends SimpleChannelInboundHandler<WebSo
           }
         },
         connection.getChannel().eventLoop());
+  }
+
+  /** Sends {@code changes} of the watch {@code idJson}, which has at most 255 bytes. */
+  public void sendBinaryUpdate(byte[] idJson, ByteWriter changes) {
+    ByteBuf message =
+        connection
+            .getChannel()
+            .alloc()
+            .buffer(SHORT_HEADER_BYTES + 2 + idJson.length + changes.size())
+            .setIndex(SHORT_HEADER_BYTES, SHORT_HEADER_BYTES)
+            .writeByte(BINARY_UPDATE_MARKER)
+            .writeByte(idJson.length)
+            .writeBytes(idJson)
+            .writeBytes(changes.getBuffer(), 0, changes.size());
+    if (message.readableBytes() <= MAX_PART_BYTES && !isClosing) {
+      prependFrameHeader(message, FINAL_BINARY_FRAME);
+      connection.write(message, message.readableBytes());
+    } else {
+      sendFrame(new BinaryWebSocketFrame(message));
+    }
+  }
+
+  /** See {@link ClientConnection#limitBacklog}. */
+  public void limitBacklog() {
+    connection.limitBacklog();
+  }
+
+  /** See {@link ClientConnection#hasBacklog}. */
+  public boolean hasBacklog() {
+    return connection.hasBacklog();
   }
 
   public void pauseReading() {
@@ -271,15 +306,12 @@ public final class WebSocketConnection extends SimpleChannelInboundHandler<WebSo
   }
 
   /** Netty's encoder would allocate a second buffer, and copy the text or write both. */
-  private static void prependFrameHeader(ByteBuf text) {
+  private static void prependFrameHeader(ByteBuf text, int firstByte) {
     int length = text.readableBytes();
     if (length < SHORT_LENGTH_MARKER) {
-      text.setByte(2, FINAL_TEXT_FRAME).setByte(3, length).readerIndex(2);
+      text.setByte(2, firstByte).setByte(3, length).readerIndex(2);
     } else {
-      text.setByte(0, FINAL_TEXT_FRAME)
-          .setByte(1, SHORT_LENGTH_MARKER)
-          .setShort(2, length)
-          .readerIndex(0);
+      text.setByte(0, firstByte).setByte(1, SHORT_LENGTH_MARKER).setShort(2, length).readerIndex(0);
     }
   }
 

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.object.Signal;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.Arrays;
@@ -55,6 +56,17 @@ public record Arguments(byte[] json, long hash) {
    */
   public long computeDigest(String method) {
     return hashText(hash, method.toCharArray(), 0, method.length());
+  }
+
+  /** Throws an {@link ApiException} if these are too large for a signal. */
+  public Signal toSignal(String name, String caller, boolean isFromPlayer) {
+    if (json.length > Signal.MAX_ARGUMENT_BYTES) {
+      throw new ApiException(
+          ErrorCode.TOO_LARGE,
+          "the arguments of a signal (%d bytes) exceed the limit of %d bytes"
+              .formatted(json.length, Signal.MAX_ARGUMENT_BYTES));
+    }
+    return new Signal(name, json, caller, isFromPlayer);
   }
 
   private static void checkSize(int byteCount) {

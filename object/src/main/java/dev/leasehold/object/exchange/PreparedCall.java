@@ -41,6 +41,9 @@ public record PreparedCall(byte[] changes, List<Effect> effects) {
   @Tag(6)
   public record SetTicking(boolean isTicking) implements Effect {}
 
+  @Tag(7)
+  public record SendSignal(List<String> targets, String name, byte[] arguments) implements Effect {}
+
   /** Applies the mints and burns, and returns whether there is any. */
   boolean applyBalanceChanges(AssetLedger ledger) {
     boolean hasChange = false;
@@ -65,7 +68,7 @@ public record PreparedCall(byte[] changes, List<Effect> effects) {
         case SetTimer(ObjectTimer timer) -> schedule.setTimer(timer);
         case CancelTimer(String name) -> schedule.removeTimer(name);
         case SetTicking(boolean isTicking) -> schedule.setStopped(!isTicking);
-        case Send _, Emit _, Publish _, ChangeBalance _ -> {}
+        case Send _, SendSignal _, Emit _, Publish _, ChangeBalance _ -> {}
       }
     }
   }

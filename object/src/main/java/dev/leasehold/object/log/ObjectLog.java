@@ -1,5 +1,7 @@
 package dev.leasehold.object.log;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.leasehold.object.exchange.ExchangeAgent;
 import dev.leasehold.object.inventory.AssetLedger;
 import dev.leasehold.object.schedule.ObjectTimer;
@@ -50,6 +52,9 @@ public final class ObjectLog {
   /** Has {@link SkippedVersions}, and raises the version to the last of them. */
   private static final int SKIPPED_VERSIONS_SECTION = 10;
 
+  /** Has a {@link VolatileSource}. No snapshot repeats it. */
+  private static final int VOLATILE_SOURCE_SECTION = 32;
+
   /** The log's size, in snapshots, at which a snapshot begins although a handler is suspended. */
   private static final int SUSPENDED_GROWTH_FACTOR = 3;
 
@@ -92,6 +97,9 @@ public final class ObjectLog {
   private boolean hasUnwrittenHandlerSnapshotRequest;
   private boolean isHandlerSnapshotRequested;
   private @Nullable Snapshot snapshot;
+
+  private @Nullable VolatileSource volatileSource;
+  private boolean hasUnwrittenVolatileSource;
 
   /** The progress of an unfinished snapshot. */
   private static final class Snapshot {
@@ -171,6 +179,7 @@ public final class ObjectLog {
           case CONTENT_VERSION_SECTION -> contentVersion = input.readLong();
           case SLEEP_SECTION -> getOrCreateSleeps().loadChange(input);
           case HANDLER_SNAPSHOT_REQUEST_SECTION -> isHandlerSnapshotRequested = true;
+          case VOLATILE_SOURCE_SECTION -> volatileSource = VolatileSource.CODEC.read(input);
           case SCRIPT_SECTION -> scriptSections.add(input.readBytes());
           default ->
               throw new DecodingException(
@@ -276,6 +285,17 @@ public final class ObjectLog {
 
   private boolean hasContentChanges() {
     return script.hasStateDelta() || exchanges.getLedger().hasAssetChanges();
+  }
+
+  /** Returns the latest one in the loaded log, which may be outdated, or null. */
+  public @Nullable VolatileSource getVolatileSource() {
+    return volatileSource;
+  }
+
+  /** Adds {@code source} to the next record. Null only forgets the loaded one. */
+  public void setVolatileSource(@Nullable VolatileSource source) {
+    volatileSource = source;
+    hasUnwrittenVolatileSource = source != null;
   }
 
   public long getLogBytes() {
@@ -421,6 +441,11 @@ public final class ObjectLog {
     if (hasUnwrittenHandlerSnapshotRequest) {
       hasUnwrittenHandlerSnapshotRequest = false;
       output.writeByte(HANDLER_SNAPSHOT_REQUEST_SECTION);
+    }
+    if (hasUnwrittenVolatileSource) {
+      hasUnwrittenVolatileSource = false;
+      output.writeByte(VOLATILE_SOURCE_SECTION);
+      VolatileSource.CODEC.write(output, requireNonNull(volatileSource));
     }
     int deltaBytes = output.size();
     if (needsSnapshot()) {

@@ -12,4 +12,21 @@ import dev.leasehold.protocol.codec.Codec;
  */
 public record WatchRequest(String view, byte[] arguments, String subject, boolean isFromPlayer) {
   public static final Codec<WatchRequest> CODEC = Codec.of(WatchRequest.class);
+
+  /** Watches the object's {@link OwnerAddress}, which each of its owners sends as a snapshot. */
+  public static final WatchRequest OWNER = new WatchRequest("", new byte[0], "", false);
+
+  public boolean isForOwner() {
+    return view.isEmpty();
+  }
+
+  /** Returns a gateway's own watch of a spatial view, whose messages are {@link SpatialUpdate}s. */
+  public static WatchRequest createForEntities(String view) {
+    return new WatchRequest(view, new byte[0], "", false);
+  }
+
+  /** No client has an empty subject. */
+  public boolean isForEntities() {
+    return subject.isEmpty() && !isForOwner();
+  }
 }

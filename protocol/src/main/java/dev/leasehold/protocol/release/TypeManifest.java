@@ -4,6 +4,7 @@ import dev.leasehold.protocol.codec.Added;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one {@code scripts/<name>.js} declares.
@@ -13,6 +14,7 @@ import java.util.stream.IntStream;
  * @param hooks the defined exchange, session and subscription hooks
  * @param reverseMigrations the versions from which the state can return to the previous one
  * @param views the {@code queries} that are synchronous and can be watched
+ * @param volatileState null if the type has none
  */
 public record TypeManifest(
     String name,
@@ -24,7 +26,8 @@ public record TypeManifest(
     Map<String, PlayerAccess> playerAccess,
     List<String> hooks,
     @Added List<Integer> reverseMigrations,
-    @Added List<String> views) {
+    @Added List<String> views,
+    @Added @Nullable VolatileManifest volatileState) {
   public static final String EVENTS = "events";
   public static final String ON_CONNECT = "onConnect";
   public static final String ON_DISCONNECT = "onDisconnect";
@@ -50,7 +53,8 @@ public record TypeManifest(
         playerAccess,
         hooks,
         List.of(),
-        List.of());
+        List.of(),
+        null);
   }
 
   public boolean canReverseTo(int targetVersion) {
@@ -60,5 +64,14 @@ public record TypeManifest(
 
   public boolean hasSessionHook() {
     return hooks.contains(ON_CONNECT) || hooks.contains(ON_DISCONNECT);
+  }
+
+  public List<String> listSignals() {
+    return volatileState == null ? List.of() : volatileState.signals();
+  }
+
+  /** Returns the radius of each spatial view. */
+  public Map<String, Double> getSpatialViews() {
+    return volatileState == null ? Map.of() : volatileState.spatialViews();
   }
 }

@@ -44,6 +44,7 @@ final class ExpressionAnalysis {
           "revokeSubscriptions",
           "send",
           "setTimer",
+          "signal",
           "startTicks",
           "stopTicks");
 

@@ -72,6 +72,7 @@ final class ContextObject {
     realm.defineFunction(context, "stopTicks", _ -> setTicking(steps.get(), false));
     LedgerFunctions.define(realm, context, steps);
     QueueFunctions.define(realm, context, steps);
+    VolatileFunctions.define(realm, context, steps);
     realm.defineFunction(
         context, "atomic", arguments -> beginAtomicBlock(steps.get(), arguments.get(0)));
     realm.shareObject(context);
@@ -245,7 +246,7 @@ final class ContextObject {
   }
 
   /** Accepts one object ID or an array of them. */
-  private static List<String> requireObjectIds(String arrayName, String elementName, Object value) {
+  static List<String> requireObjectIds(String arrayName, String elementName, Object value) {
     if (!Values.isArray(value)) {
       return List.of(requireObjectId(elementName, value));
     }

@@ -3,6 +3,7 @@ package dev.leasehold.script.engine;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.object.ObjectReply.Failure;
+import dev.leasehold.protocol.release.VolatileManifest;
 import dev.leasehold.script.HandlerKind;
 import dev.leasehold.script.Invocation;
 import dev.leasehold.script.graal.Promises;
@@ -96,6 +97,15 @@ final class InputDispatcher {
               ? verdict
               : Values.UNDEFINED;
       case INIT -> runInit(step);
+      case VOLATILE_INIT, VOLATILE_UPGRADE -> {
+        VolatileFunctions.adoptInitialState(
+            step, requireSynchronous(VolatileManifest.INIT, callEntryPoint(step)));
+        yield Values.UNDEFINED;
+      }
+      case SIGNAL, FRAME -> {
+        requireSynchronous(step.handler.invocation.name(), callEntryPoint(step));
+        yield Values.UNDEFINED;
+      }
       case MIGRATION -> runMigrations(step);
       case WITHHELD_CHANGES -> applyWithheldChanges(step);
     };

@@ -28,6 +28,7 @@ import dev.leasehold.script.state.StateJsonReader;
 import dev.leasehold.script.state.StateJsonWriter;
 import dev.leasehold.script.state.StateTree;
 import dev.leasehold.script.state.Transaction;
+import dev.leasehold.script.state.VolatileState;
 import dev.leasehold.script.view.ViewEvaluator;
 import dev.leasehold.script.view.ViewRecording;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -95,6 +96,9 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
 
   /** The suspended handlers of {@link #startUnloggedQuery} by ID; null if there is none. */
   private @Nullable Long2ObjectMap<Handler> unloggedQueries;
+
+  /** Null until its first use. */
+  private @Nullable VolatileState volatileState;
 
   /** Not null while a watched view runs. */
   private @Nullable ViewRecording viewRecording;
@@ -189,7 +193,15 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
     }
   }
 
-  private StateTree getTree() {
+  @Override
+  public VolatileState getVolatileState() {
+    if (volatileState == null) {
+      volatileState = new VolatileState();
+    }
+    return volatileState;
+  }
+
+  StateTree getTree() {
     if (tree == null) {
       tree = savedLog == null ? new StateTree() : savedLog.buildState();
     }
@@ -350,6 +362,9 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
     Handler handler = new Handler(release.getRelease().number(), invocation);
     handler.id = handlerId;
     handler.continuation = new Continuation(release);
+    if (invocation.kind().isVolatile()) {
+      return runVolatileHandler(handler, host);
+    }
     Step step = runStep(handler, StepInput.START, host);
     commitStep(step, host);
     if (!step.undone
@@ -358,6 +373,21 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
           invocation.kind() == HandlerKind.INIT
               ? type.manifest.stateVersion()
               : type.getMigratedVersion(invocation, stateVersion));
+    }
+    return createResult(step);
+  }
+
+  /** Runs the only step of {@code handler}, on the volatile state. Nothing of it is logged. */
+  private StepResult runVolatileHandler(Handler handler, ScriptHost host) {
+    VolatileState state = getVolatileState();
+    Step step = new Step(this, state.getTree(), handler, StepInput.START, new HostAccess(host));
+    step.run();
+    step.commit();
+    if (step.changes.length > 0) {
+      state.countChange();
+    }
+    if (!step.undone) {
+      step.hostAccess.applyEffects();
     }
     return createResult(step);
   }
@@ -747,7 +777,8 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
   @Override
   public long estimateHeapBytes() {
     return (tree == null ? 0 : tree.estimateHeapBytes())
-        + (savedLog == null ? 0 : savedLog.estimateHeapBytes());
+        + (savedLog == null ? 0 : savedLog.estimateHeapBytes())
+        + (volatileState == null ? 0 : volatileState.getTree().estimateHeapBytes());
   }
 
   @Override

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.leasehold.protocol.release.ModulePaths;
 import dev.leasehold.protocol.release.PlayerAccess;
 import dev.leasehold.protocol.release.TypeManifest;
+import dev.leasehold.protocol.release.VolatileManifest;
 import dev.leasehold.script.HandlerKind;
 import dev.leasehold.script.Invocation;
 import dev.leasehold.script.compiler.runtime.CallSite;
@@ -44,6 +45,7 @@ final class ObjectType {
   private final Map<String, EntryPoint> members;
   private final Map<String, EntryPoint> methods;
   private final Map<String, EntryPoint> queries;
+  private final Map<String, EntryPoint> signals;
   private final Map<String, EntryPoint> migrations;
   private final Map<String, EntryPoint> reverseMigrations;
   private final @Nullable EntryPoint tick;
@@ -66,6 +68,7 @@ final class ObjectType {
     queries = readEntryPoints(realm, properties.apply("queries"));
     Map<String, EntryPoint> views = readEntryPoints(realm, properties.apply("views"));
     queries.putAll(views);
+    signals = readEntryPoints(realm, properties.apply("signals"));
     migrations = readEntryPoints(realm, properties.apply("migrations"));
     reverseMigrations = readEntryPoints(realm, properties.apply("reverseMigrations"));
     Map<String, PlayerAccess> playerAccess = new LinkedHashMap<>();
@@ -87,12 +90,37 @@ final class ObjectType {
             playerAccess,
             HOOKS.stream().filter(members::containsKey).toList(),
             reverseMigrations.keySet().stream().map(Integer::valueOf).toList(),
-            List.copyOf(views.keySet()));
+            List.copyOf(views.keySet()),
+            readVolatileManifest(properties));
     // These hooks run like methods and queries. The manifest omits them there, so nobody can call
     // them.
     methods.computeIfAbsent(TypeManifest.ON_CONNECT, members::get);
     methods.computeIfAbsent(TypeManifest.ON_DISCONNECT, members::get);
     queries.computeIfAbsent(TypeManifest.CAN_SUBSCRIBE, members::get);
+    queries.putAll(readEntryPoints(realm, properties.apply("spatialQueries")));
+  }
+
+  private @Nullable VolatileManifest readVolatileManifest(Function<String, Object> properties) {
+    if (!(Boolean) properties.apply("hasVolatileState")) {
+      return null;
+    }
+    Map<String, Double> radii = new LinkedHashMap<>();
+    Values.getProperties(properties.apply("spatialViews"))
+        .forEach(
+            (name, view) ->
+                radii.put(
+                    name,
+                    ((Number) Values.getProperty(view, new PropertyKey("radius"))).doubleValue()));
+    return new VolatileManifest(
+        List.copyOf(signals.keySet()),
+        ((Number) properties.apply("frameIntervalMs")).intValue(),
+        members.containsKey(VolatileManifest.FRAME),
+        radii);
+  }
+
+  /** Returns whether the query {@code name} is a view, or lists the entities of a spatial view. */
+  boolean isView(String name) {
+    return manifest.views().contains(name) || manifest.getSpatialViews().containsKey(name);
   }
 
   private static Map<String, EntryPoint> readEntryPoints(Realm realm, Object owner) {
@@ -115,6 +143,9 @@ final class ObjectType {
       case METHOD -> methods.get(invocation.name());
       case QUERY -> queries.get(invocation.name());
       case TICK -> tick;
+      case SIGNAL -> signals.get(invocation.name());
+      case FRAME -> members.get(VolatileManifest.FRAME);
+      case VOLATILE_INIT, VOLATILE_UPGRADE -> members.get(VolatileManifest.INIT);
       case WITHHELD_CHANGES -> null;
       case INIT -> members.get("init");
       case HOOK -> members.get(invocation.name());
@@ -128,6 +159,8 @@ final class ObjectType {
     return invocation.kind() == HandlerKind.INIT
         || invocation.kind() == HandlerKind.MIGRATION
         || invocation.kind() == HandlerKind.WITHHELD_CHANGES
+        || invocation.kind() == HandlerKind.VOLATILE_INIT
+        || invocation.kind() == HandlerKind.VOLATILE_UPGRADE
         || findEntryPoint(invocation) != null;
   }
 

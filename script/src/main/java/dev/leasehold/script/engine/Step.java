@@ -100,6 +100,9 @@ sealed class Step permits RerunStep {
   private @Nullable Long timeMillis;
   private boolean isExchangeCall;
 
+  /** The value of {@code ctx.volatile} in a durable handler, once this step has read it. */
+  @Nullable Object volatileCopy;
+
   Step(
       LoggedInstance instance,
       StateTree tree,
@@ -121,6 +124,9 @@ sealed class Step permits RerunStep {
       readOnlyScope = "an exchange's plan";
     } else if (invocation.kind() == HandlerKind.QUERY) {
       readOnlyScope = "a query";
+    } else if (invocation.kind().isVolatile()) {
+      readOnlyScope = invocation.kind() == HandlerKind.SIGNAL ? "a signal" : invocation.name();
+      continuation.views.allowVolatileWrites();
     } else {
       readOnlyScope =
           invocation.kind() == HandlerKind.HOOK && invocation.name().startsWith("can")
@@ -415,6 +421,9 @@ sealed class Step permits RerunStep {
     }
     long originalHeapBytes = tree.estimateHeapBytes();
     changes = transaction.prepare(new StateImporter(continuation.views));
+    if (handler.invocation.kind().isVolatile()) {
+      VolatileFunctions.checkSize(this);
+    }
     checkMemory(tree.estimateHeapBytes() - originalHeapBytes);
     checkMigrationResults();
     if (!hostAccess.isReplay() && !isHandlerFinished()) {
@@ -543,7 +552,8 @@ sealed class Step permits RerunStep {
   }
 
   Object getState() {
-    return continuation.views.toScriptValue(tree.getState());
+    StateTree durableTree = handler.invocation.kind().isVolatile() ? instance.getTree() : tree;
+    return continuation.views.toScriptValue(durableTree.getState());
   }
 
   void setState(Object state) {
@@ -554,7 +564,12 @@ sealed class Step permits RerunStep {
   void requireWritable(String action) {
     if (readOnlyScope != null) {
       throw Values.createTypeError(
-          action + " is not allowed in " + readOnlyScope + ", which is read-only");
+          action
+              + " is not allowed in "
+              + readOnlyScope
+              + (handler.invocation.kind().isVolatile()
+                  ? ", which can change only ctx.volatile"
+                  : ", which is read-only"));
     }
   }
 
@@ -568,8 +583,7 @@ sealed class Step permits RerunStep {
     if (!isCall || kind != HandlerKind.QUERY) {
       requireWritable(action);
     }
-    if (kind == HandlerKind.QUERY
-        && getType().manifest.views().contains(handler.invocation.name())) {
+    if (kind == HandlerKind.QUERY && getType().isView(handler.invocation.name())) {
       throw Values.createTypeError(
           action + " is not allowed in a view, which reads only its own object");
     }

@@ -144,7 +144,7 @@ public final class ScriptJson {
       if (value instanceof TruffleString text) {
         writeString(Strings.toJavaString(text));
       } else if (value instanceof JSObject object) {
-        writeScriptObject(object);
+        writeScriptObject(VolatileCopy.resolveProxy(object));
       } else if (value instanceof Symbol || value instanceof BigInt) {
         throw createTypeError(value);
       } else if (referencedNodes != null && value instanceof Node node && node.isSaved()) {

@@ -27,7 +27,8 @@ final class StateAdopter implements Node.EntryVisitor {
   }
 
   /** Returns the node for {@code object}, or {@code object} if it has none. */
-  Object adoptContainer(JSObject object) {
+  Object adoptContainer(JSObject stored) {
+    JSObject object = VolatileCopy.resolveProxy(stored);
     NodeView view = NodeView.findView(object);
     if (view != null) {
       if (view.isLocal() && depth <= StateTree.MAX_DEPTH) {

@@ -37,6 +37,7 @@ public final class ViewFactory {
   final Shape adoptedNullPrototypeShape;
   private final JSDynamicObject objectPrototype;
   private final JSObject dictionaryHandler;
+  private final JSObject volatileCopyHandler;
   private final Shape emptyShape;
   private final Shape nullPrototypeShape;
   private final Shape sortedMapShape;
@@ -49,6 +50,7 @@ public final class ViewFactory {
     this.realm = realm;
     objectPrototype = realm.jsRealm.getObjectPrototype();
     dictionaryHandler = DictionaryTraps.createHandler(realm);
+    volatileCopyHandler = VolatileCopy.createHandler(realm);
     sortedMapPrototype = realm.createObject();
     bytesPrototype = realm.createObject();
     emptyShape = createEmptyShape(objectPrototype, 0);
@@ -92,6 +94,14 @@ public final class ViewFactory {
     return node instanceof ArrayNode array
         ? new ArrayView(emptyShape, objectPrototype, array, views, (JSArrayObject) original)
         : new AdoptedObject(emptyShape, objectPrototype, (ObjectNode) node, views, original);
+  }
+
+  Object createVolatileCopy(VolatileCopy.Source source, List<String> path) {
+    return JSProxy.create(
+        realm.context,
+        realm.jsRealm,
+        new VolatileCopy(emptyShape, objectPrototype, source, path),
+        volatileCopyHandler);
   }
 
   private Shape createEmptyShape(JSDynamicObject prototype, int flags) {

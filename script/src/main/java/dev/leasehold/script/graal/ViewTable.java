@@ -29,6 +29,7 @@ public final class ViewTable {
   private int viewCount;
   private @Nullable Transaction transaction;
   private @Nullable String readOnlyScope;
+  private boolean isVolatileWritable;
   private AdoptedObject.@Nullable Lookup latestLookup;
 
   public ViewTable(ViewFactory factory) {
@@ -45,6 +46,11 @@ public final class ViewTable {
       views[index].node.viewIndex = index;
       views[index].refresh();
     }
+  }
+
+  /** Exempts the volatile state from the scope of this handler's only step. */
+  public void allowVolatileWrites() {
+    isVolatileWritable = true;
   }
 
   /** Completes the step's changes to nodes. Called once, before the transaction is prepared. */
@@ -160,7 +166,7 @@ public final class ViewTable {
 
   /** Returns the transaction for a write to {@code node}, or throws if the step may not write. */
   Transaction getTransaction(Node node) {
-    if (readOnlyScope != null && node.isSaved()) {
+    if (readOnlyScope != null && node.isSaved() && !(isVolatileWritable && node.isVolatile())) {
       throw Values.createTypeError(
           new InvalidValueException("is read-only in " + readOnlyScope)
               .prependPath(node.findPath())

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 public abstract sealed class Node permits ObjectNode, ArrayNode, SortedMapNode, BytesNode {
   static final long ROOT_ID = 1;
 
+  /** No saved state reaches this ID. */
+  static final long FIRST_VOLATILE_ID = 1L << 48;
+
   /**
    * A size holds two sums, so that one addition maintains both. The low 32 bits are the bytes that
    * count toward {@link StateTree#MAX_BYTES}. The others count the 8-byte words of object headers,
@@ -105,6 +108,11 @@ public abstract sealed class Node permits ObjectNode, ArrayNode, SortedMapNode, 
 
   public final boolean isSaved() {
     return id != 0;
+  }
+
+  /** Returns whether the node belongs to a {@link VolatileState}. */
+  public final boolean isVolatile() {
+    return id >= FIRST_VOLATILE_ID;
   }
 
   final void forEachChild(Consumer<Node> action) {

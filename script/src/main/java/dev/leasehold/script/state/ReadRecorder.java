@@ -40,6 +40,12 @@ public final class ReadRecorder {
     tree.root.getSlot(0);
   }
 
+  /** Makes the read-only step that has begun record its reads of {@code other} too. */
+  public void includeTree(StateTree other) {
+    trackNode(other.root);
+    other.root.getSlot(0);
+  }
+
   /** Returns the reads of the step. */
   public byte[] endStep(long handlerId) {
     isRecording = false;

@@ -20,9 +20,10 @@ public final class StateTree {
   public static final int MAX_BYTES = 96 << 20;
   public static final int MAX_DEPTH = 128;
   private static final KeyTable ROOT_KEYS = KeyTable.create(new String[] {"state"});
+  private static final KeyTable VOLATILE_ROOT_KEYS = KeyTable.create(new String[] {"volatile"});
 
   /** Holds the state in its only slot, so that replacing the state is an ordinary change. */
-  final ObjectNode root = new ObjectNode(ROOT_KEYS, new Object[] {Constant.NULL});
+  final ObjectNode root;
 
   /**
    * The value of the root's slot, which saves two cache misses per step; null from a replacement
@@ -56,8 +57,20 @@ public final class StateTree {
   private @Nullable PartialState partialState;
 
   public StateTree() {
+    this(ROOT_KEYS);
+  }
+
+  private StateTree(KeyTable rootKeys) {
+    root = new ObjectNode(rootKeys, new Object[] {Constant.NULL});
     root.id = Node.ROOT_ID;
     root.stale = false;
+  }
+
+  /** Creates a tree whose nodes are {@link Node#isVolatile}. */
+  static StateTree createVolatile() {
+    StateTree tree = new StateTree(VOLATILE_ROOT_KEYS);
+    tree.nextNodeId = Node.FIRST_VOLATILE_ID;
+    return tree;
   }
 
   /** {@link #loadSnapshot}, the deltas and {@link #endLoad} must follow. */

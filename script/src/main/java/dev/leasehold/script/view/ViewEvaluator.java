@@ -21,6 +21,9 @@ public final class ViewEvaluator implements AutoCloseable {
   private final StateMirror mirror = new StateMirror();
   private final ChangeJournal journal = new ChangeJournal(mirror::evictCopy);
 
+  /** Null until a view has read the volatile state. */
+  private @Nullable StateTree volatileTree;
+
   /** Those that were resolved since {@link #forgetChanges}. */
   private Map<ViewTemplate, ViewTemplate> templates = new HashMap<>();
 
@@ -33,8 +36,14 @@ public final class ViewEvaluator implements AutoCloseable {
 
   /** Records {@code runView}, which must run one view of the object as a query. */
   public ViewEvaluation evaluateView(Supplier<StepResult> runView) {
-    ViewRecording recording = new ViewRecording();
     ReadRecorder recorder = new ReadRecorder(tree);
+    ViewRecording recording =
+        new ViewRecording(
+            readTree -> {
+              volatileTree = readTree;
+              readTree.setJournal(journal);
+              recorder.includeTree(readTree);
+            });
     recorder.beginStep(List.of());
     installRecording.accept(recording);
     try {
@@ -78,5 +87,8 @@ public final class ViewEvaluator implements AutoCloseable {
   @Override
   public void close() {
     tree.setJournal(null);
+    if (volatileTree != null) {
+      volatileTree.setJournal(null);
+    }
   }
 }

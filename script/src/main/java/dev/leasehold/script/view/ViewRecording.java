@@ -1,9 +1,11 @@
 package dev.leasehold.script.view;
 
 import dev.leasehold.script.state.Node;
+import dev.leasehold.script.state.StateTree;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /** What the engine reports about a running view, besides its reads of the state. */
 public final class ViewRecording {
@@ -15,7 +17,21 @@ public final class ViewRecording {
   boolean hasReadCaller;
   boolean hasReadSample;
 
-  ViewRecording() {}
+  boolean hasReadVolatile;
+
+  private final Consumer<StateTree> observeTree;
+
+  /** {@code observeTree} gets the volatile state before the view's first read of it. */
+  ViewRecording(Consumer<StateTree> observeTree) {
+    this.observeTree = observeTree;
+  }
+
+  public void markVolatileRead(StateTree tree) {
+    if (!hasReadVolatile) {
+      hasReadVolatile = true;
+      observeTree.accept(tree);
+    }
+  }
 
   public void markRun() {
     hasRun = true;

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The immutable value of a view at one version. Instances are compared by identity. */
 public final class ViewValue {
-  private final Object root;
+  final Object root;
 
   ViewValue(Object root) {
     JsonContainer.requireWithinLimit(JsonContainer.measureValue(root));
@@ -24,7 +24,7 @@ public final class ViewValue {
     return operations.isEmpty() ? null : writeJson(operations);
   }
 
-  private static byte[] writeJson(Object value) {
+  static byte[] writeJson(Object value) {
     Writer writer = new Writer();
     writer.writeValue(value);
     return writer.toByteArray();

@@ -2,22 +2,27 @@
 const { natives } = globalThis;
 
 const CLIENT_HOOKS = ["onConnect", "onDisconnect", "canSubscribe"];
-const FUNCTION_KEYS = ["init", "tick", "canGive", "canReceive", "onGiven", "onReceived", ...CLIENT_HOOKS];
+const EXCHANGE_HOOKS = ["canGive", "canReceive", "onGiven", "onReceived"];
+const FUNCTION_KEYS = ["init", "tick", "initVolatile", "frame", ...EXCHANGE_HOOKS, ...CLIENT_HOOKS];
+const VOLATILE_KEYS = ["initVolatile", "frame", "frameIntervalMs", "signals", "spatialViews"];
 const MIGRATION_KEYS = ["migrations", "reverseMigrations"];
 const ASYNC_TABLE_KEYS = ["methods", "queries"];
-const TABLE_KEYS = [...ASYNC_TABLE_KEYS, "views", ...MIGRATION_KEYS];
-const OTHER_KEYS = ["stateVersion", "tickIntervalMs", "autoCreate", "playerAccess"];
+const TABLE_KEYS = [...ASYNC_TABLE_KEYS, "views", "signals", ...MIGRATION_KEYS];
+const OTHER_KEYS = ["stateVersion", "tickIntervalMs", "frameIntervalMs", "autoCreate", "playerAccess", "spatialViews"];
 const MIN_TICK_INTERVAL_MS = 10;
+const DEFAULT_FRAME_INTERVAL_MS = 100;
+const MAX_FRAME_INTERVAL_MS = 1000;
+const MAX_RADIUS = 1e9;
 const MAX_INT = 2 ** 31 - 1;
 
 function check(condition, message) {
   if (!condition) throw new TypeError(message);
 }
 
-function checkInteger(name, value, min) {
+function checkInteger(name, value, min, max = MAX_INT) {
   check(
-    Number.isInteger(value) && value >= min && value <= MAX_INT,
-    `${name} must be an integer from ${min} to ${MAX_INT}, but is ${String(value)}`,
+    Number.isInteger(value) && value >= min && value <= max,
+    `${name} must be an integer from ${min} to ${max}, but is ${String(value)}`,
   );
 }
 
@@ -28,6 +33,44 @@ function checkObject(name, value) {
 function checkFunction(name, value, mayBeAsync) {
   check(typeof value === "function", `${name} must be a function`);
   check(mayBeAsync || value[Symbol.toStringTag] !== "AsyncFunction", `${name} must not be async`);
+}
+
+/** Returns the query from which gateways get the entities of a spatial view. */
+function createSpatialQuery(name, view) {
+  checkObject(name, view);
+  const { entities, neighbors = () => [], radius, ...others } = view;
+  for (const key in others) check(false, `Unknown key "${name}.${key}"; expected entities, radius or neighbors`);
+  checkFunction(`${name}.entities`, entities, false);
+  checkFunction(`${name}.neighbors`, neighbors, false);
+  check(
+    typeof radius === "number" && radius > 0 && radius <= MAX_RADIUS,
+    `${name}.radius must be a number above 0 and at most ${MAX_RADIUS}, but is ${String(radius)}`,
+  );
+  return (ctx) => [entities(ctx) ?? null, neighbors(ctx) ?? null];
+}
+
+/** Checks the volatile members of `definition`, and returns what the runtime derives from them. */
+function readVolatileMembers(definition) {
+  const { methods = {}, queries = {}, views = {}, signals = {}, spatialViews = {} } = definition;
+  checkObject("spatialViews", spatialViews);
+  const tables = [methods, queries, views, signals, spatialViews];
+  for (const name of [...Object.keys(signals), ...Object.keys(spatialViews)]) {
+    check(
+      name !== "events" &&
+        !CLIENT_HOOKS.includes(name) &&
+        tables.filter((table) => Object.hasOwn(table, name)).length === 1,
+      `The signal or spatial view ${name} needs a name that no method, query, view or hook has, other than events`,
+    );
+  }
+  const spatialQueries = {};
+  for (const name in spatialViews)
+    spatialQueries[name] = createSpatialQuery(`spatialViews.${name}`, spatialViews[name]);
+  const needsFrames = "frame" in definition || Object.keys(spatialViews).length > 0;
+  const { frameIntervalMs = needsFrames ? DEFAULT_FRAME_INTERVAL_MS : 0 } = definition;
+  if (definition.frameIntervalMs !== undefined) {
+    checkInteger("frameIntervalMs", frameIntervalMs, MIN_TICK_INTERVAL_MS, MAX_FRAME_INTERVAL_MS);
+  }
+  return { frameIntervalMs, spatialQueries, hasVolatileState: VOLATILE_KEYS.some((key) => key in definition) };
 }
 
 export function defineObject(definition) {
@@ -73,15 +116,19 @@ export function defineObject(definition) {
   for (let version = 2; version <= stateVersion; version++) {
     check(version in migrations, `stateVersion is ${stateVersion}, but migrations.${version} is missing`);
   }
+  const volatileMembers = readVolatileMembers(definition);
+  const { signals = {}, spatialViews = {} } = definition;
   checkObject("playerAccess", playerAccess);
   for (const [name, access] of Object.entries(playerAccess)) {
     check(
-      name === "events" || isMethodOrQuery(name) || Object.hasOwn(views, name),
+      name === "events" ||
+        isMethodOrQuery(name) ||
+        [views, signals, spatialViews].some((table) => Object.hasOwn(table, name)),
       `playerAccess.${name} names no method or query`,
     );
     check(access === "any" || access === "self", `playerAccess.${name} must be "any" or "self"`);
   }
-  return natives.registerDefinition({ ...definition, stateVersion, tickIntervalMs, autoCreate });
+  return natives.registerDefinition({ ...definition, ...volatileMembers, stateVersion, tickIntervalMs, autoCreate });
 }
 
 // Refusals are ordinary outcomes, so these errors do not pay for a stack trace.

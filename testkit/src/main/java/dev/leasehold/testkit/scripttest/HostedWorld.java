@@ -20,6 +20,7 @@ import dev.leasehold.protocol.auth.Role;
 import dev.leasehold.protocol.control.ScriptLogEntry;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ObjectRequest;
+import dev.leasehold.protocol.object.Signal;
 import dev.leasehold.protocol.release.ReleaseManifest;
 import dev.leasehold.protocol.shard.CallKey;
 import dev.leasehold.protocol.shard.GatewayMessage;
@@ -49,6 +50,7 @@ import java.util.random.RandomGenerator;
 final class HostedWorld implements AutoCloseable {
   private static final long MAX_LATENCY_NANOS = 200_000;
   private static final long RETRY_DELAY_MILLIS = 50;
+  private static final long SIGNAL_MILLIS = 20;
 
   /** Above the largest simulated latency. */
   private static final long EVENT_REPLAY_MILLIS = 10;
@@ -79,7 +81,7 @@ final class HostedWorld implements AutoCloseable {
     gateway = new SimulatedGateway(cluster);
     clock = new VirtualClock(cluster);
     worldClock = new WorldClock(cluster, gateway, clock);
-    uncaughtErrors = new UncaughtErrors(cluster);
+    uncaughtErrors = new UncaughtErrors(cluster, releases);
     watches = new TestWatches(gateway.getForwarder(), clock);
     callIdRandom = new SplittableRandom(options.seed());
     updateGateway();
@@ -120,6 +122,7 @@ final class HostedWorld implements AutoCloseable {
       case TestRequest.Invoke invoke ->
           invokeMethod(invoke)
               .thenApply(reply -> Map.of("result", toRawValue(reply), "version", reply.version()));
+      case TestRequest.SendSignal signal -> sendSignal(signal);
       case TestRequest.Inspect inspect ->
           inspectObject(inspect.objectId()).thenApply(HostedWorld::toRawValue);
       case TestRequest.ImportObjects objects -> importObjects(objects.lines());
@@ -214,6 +217,28 @@ final class HostedWorld implements AutoCloseable {
                   });
             })
         .thenApply(_ -> requireSuccess(requireNonNull(lastReply.get())));
+  }
+
+  /** Activates the object first, so that the signal runs within {@link #SIGNAL_MILLIS}. */
+  private CompletableFuture<?> sendSignal(TestRequest.SendSignal request) {
+    InvocationRequest.validateNames(request.name(), null, request.caller());
+    Signal signal =
+        Arguments.parse(request.argumentsJson().getBytes(UTF_8))
+            .toSignal(request.name(), request.caller(), request.isPlayer());
+    return inspectObject(request.objectId())
+        .thenCompose(
+            _ -> {
+              CompletableFuture<Boolean> outcome = new CompletableFuture<>();
+              gateway
+                  .getForwarder()
+                  .getRoutes()
+                  .sendSignal(
+                      request.objectId(),
+                      signal,
+                      failure -> outcome.completeExceptionally(new ApiException(failure)));
+              clock.completeAfter(SIGNAL_MILLIS).thenRun(() -> outcome.complete(true));
+              return outcome;
+            });
   }
 
   private CompletableFuture<ObjectReply.Success> inspectObject(String objectId) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(TestRequest.Create.class),
   @JsonSubTypes.Type(TestRequest.Close.class),
   @JsonSubTypes.Type(TestRequest.Invoke.class),
+  @JsonSubTypes.Type(TestRequest.SendSignal.class),
   @JsonSubTypes.Type(TestRequest.Inspect.class),
   @JsonSubTypes.Type(TestRequest.ImportObjects.class),
   @JsonSubTypes.Type(TestRequest.ListEvents.class),
@@ -36,6 +37,10 @@ sealed interface TestRequest {
       String caller,
       boolean isPlayer,
       int timeoutMs)
+      implements TestRequest {}
+
+  record SendSignal(
+      String objectId, String name, String argumentsJson, String caller, boolean isPlayer)
       implements TestRequest {}
 
   record Inspect(String objectId) implements TestRequest {}

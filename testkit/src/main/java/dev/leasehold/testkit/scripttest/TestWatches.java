@@ -2,16 +2,20 @@ package dev.leasehold.testkit.scripttest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.util.RawValue;
+import dev.leasehold.client.EntityDecoder;
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.gateway.api.InvocationRequest;
 import dev.leasehold.gateway.forwarding.Forwarder;
 import dev.leasehold.gateway.forwarding.Watch;
 import dev.leasehold.gateway.json.Arguments;
+import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ViewMessage;
 import dev.leasehold.protocol.object.WatchRequest;
 import dev.leasehold.testkit.simulation.VirtualClock;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -31,7 +35,8 @@ final class TestWatches {
       long version,
       @Nullable RawValue value,
       @Nullable RawValue patch,
-      WorldSession.@Nullable Problem problem) {}
+      WorldSession.@Nullable Problem problem,
+      @Nullable String zoneId) {}
 
   private final Forwarder forwarder;
   private final VirtualClock clock;
@@ -82,6 +87,7 @@ final class TestWatches {
   private final class Collector implements Watch.Listener {
     final CompletableFuture<Boolean> started = new CompletableFuture<>();
     private final long watchId;
+    private final EntityDecoder decoder = new EntityDecoder();
 
     Collector(long watchId) {
       this.watchId = watchId;
@@ -95,21 +101,36 @@ final class TestWatches {
     @Override
     public void onSnapshot(ViewMessage.Snapshot snapshot) {
       messages.add(
-          new Message(watchId, snapshot.version(), toRawValue(snapshot.value()), null, null));
+          new Message(watchId, snapshot.version(), toRawValue(snapshot.value()), null, null, null));
       started.complete(true);
     }
 
     @Override
     public void onPatch(ViewMessage.Patch patch) {
       messages.add(
-          new Message(watchId, patch.version(), null, toRawValue(patch.operations()), null));
+          new Message(watchId, patch.version(), null, toRawValue(patch.operations()), null, null));
+    }
+
+    @Override
+    public void onEntities(ByteWriter changes) {
+      JsonNode update = decoder.decodeUpdate(ByteBuffer.wrap(changes.toByteArray()));
+      RawValue json = new RawValue(update.path(update.has("value") ? "value" : "patch").toString());
+      messages.add(
+          new Message(
+              watchId,
+              update.path("version").asLong(),
+              update.has("value") ? json : null,
+              update.has("value") ? null : json,
+              null,
+              update.path("zoneId").textValue()));
+      started.complete(true);
     }
 
     @Override
     public void onFailure(ObjectReply.Failure failure) {
       ApiException error = new ApiException(failure);
       if (!started.completeExceptionally(error)) {
-        messages.add(new Message(watchId, 0, null, null, WorldSession.toProblem(error)));
+        messages.add(new Message(watchId, 0, null, null, WorldSession.toProblem(error), null));
       }
     }
 

@@ -1,10 +1,14 @@
 package dev.leasehold.testkit.scripttest;
 
+import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.control.ScriptLogEntry;
 import dev.leasehold.protocol.object.DeadLetterContent;
+import dev.leasehold.protocol.release.TypeManifest;
+import dev.leasehold.protocol.release.VolatileManifest;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.testkit.simulation.SimulatedCluster;
+import dev.leasehold.testkit.simulation.SimulatedWorld;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -20,16 +24,19 @@ final class UncaughtErrors {
   private static final Duration COMMIT_DELAY = Duration.ofMillis(10);
 
   private static final Set<String> FUNCTIONS_WITHOUT_CALLER =
-      Set.of("tick", "migrations", "reverseMigrations");
+      Set.of(
+          "tick", "migrations", "reverseMigrations", VolatileManifest.INIT, VolatileManifest.FRAME);
 
   record UncaughtError(String objectId, String method, String message) {}
 
   private record LetterKey(String objectId, long version) {}
 
   private final SimulatedCluster cluster;
+  private final SimulatedWorld releases;
   private final Set<LetterKey> reportedLetters = new HashSet<>();
 
-  UncaughtErrors(SimulatedCluster cluster) {
+  UncaughtErrors(SimulatedCluster cluster, SimulatedWorld releases) {
+    this.releases = releases;
     this.cluster = cluster;
   }
 
@@ -47,11 +54,20 @@ final class UncaughtErrors {
         .filter(
             entry ->
                 (entry.level().equals(ScriptLogEntry.SCRIPT_ERROR)
-                        && FUNCTIONS_WITHOUT_CALLER.contains(entry.method()))
+                        && (FUNCTIONS_WITHOUT_CALLER.contains(entry.method()) || isSignal(entry)))
                     || entry.message().startsWith(ScriptLogEntry.KEPT_CHANGES_PREFIX))
         .map(entry -> new UncaughtError(entry.objectId(), entry.method(), entry.message()))
         .forEach(errors::add);
     return errors;
+  }
+
+  private boolean isSignal(ScriptLogEntry entry) {
+    TypeManifest type =
+        releases
+            .getRelease(entry.release())
+            .manifest()
+            .findType(ObjectIds.getType(entry.objectId()));
+    return type != null && type.listSignals().contains(entry.method());
   }
 
   private void addNewLetters(List<UncaughtError> errors) {

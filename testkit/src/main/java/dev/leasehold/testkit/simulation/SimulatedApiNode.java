@@ -20,13 +20,14 @@ class SimulatedApiNode {
       NodeRole role,
       SimulatedProcess process,
       ClusterRouter leaseRouter,
-      Function<EventLoop, ClusterRouter> routerFactory) {
+      Function<EventLoop, ClusterRouter> routerFactory,
+      SimulatedNetwork network) {
     this.process = process;
     renewer =
         new LeaseRenewer(
             process.name, role, /* zone= */ null, leaseRouter, routerFactory.apply(process));
     links = new GatewayLinks(renewer);
-    forwarder = new Forwarder(process, links);
+    forwarder = new Forwarder(process, links, network);
     forwarderRouter = routerFactory.apply(process);
     links.addRouter(forwarderRouter);
   }

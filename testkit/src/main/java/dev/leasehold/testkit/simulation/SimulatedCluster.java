@@ -286,7 +286,11 @@ public final class SimulatedCluster {
       if (name.startsWith(GATEWAY_PREFIX)) {
         var gateway =
             new SimulatedApiNode(
-                NodeRole.GATEWAY, process, routerFactory.apply(process), dataRouterFactory);
+                NodeRole.GATEWAY,
+                process,
+                routerFactory.apply(process),
+                dataRouterFactory,
+                network);
         gateway.startGateway();
         gateways.put(name, gateway);
         publishSettings(gateway);
@@ -297,6 +301,7 @@ public final class SimulatedCluster {
               process,
               routerFactory.apply(process),
               dataRouterFactory,
+              network,
               random.split(),
               world,
               options.limits(),

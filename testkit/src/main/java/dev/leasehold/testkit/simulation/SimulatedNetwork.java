@@ -36,7 +36,10 @@ final class SimulatedNetwork implements Network {
 
   record Direction(String from, String to) {}
 
-  private record Server(SimulatedProcess process, Supplier<Connection.Listener> listenerFactory) {}
+  private record Server(
+      SimulatedProcess process,
+      Supplier<SimulatedThread> threads,
+      Supplier<Connection.Listener> listenerFactory) {}
 
   SimulatedNetwork(Scheduler scheduler, RandomGenerator random, long maxLatencyNanos) {
     this.scheduler = scheduler;
@@ -143,7 +146,13 @@ final class SimulatedNetwork implements Network {
 
   void listen(
       String address, SimulatedProcess process, Supplier<Connection.Listener> listenerFactory) {
-    servers.put(address, new Server(process, listenerFactory));
+    servers.put(address, new Server(process, () -> new SimulatedThread(process), listenerFactory));
+  }
+
+  /** Runs all accepted connections on {@code thread}. */
+  void listen(
+      String address, SimulatedThread thread, Supplier<Connection.Listener> listenerFactory) {
+    servers.put(address, new Server(thread.process, () -> thread, listenerFactory));
   }
 
   @Override
@@ -163,7 +172,7 @@ final class SimulatedNetwork implements Network {
           } else {
             Endpoint client = new Endpoint(thread, listener);
             Endpoint accepted =
-                new Endpoint(new SimulatedThread(server.process()), server.listenerFactory().get());
+                new Endpoint(server.threads().get(), server.listenerFactory().get());
             accepted.listeningAddress = address;
             client.peer = accepted;
             accepted.peer = client;

@@ -2,11 +2,14 @@ package dev.leasehold.testkit.simulation;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
+import dev.leasehold.client.EntityDecoder;
 import dev.leasehold.client.JsonPatch;
 import dev.leasehold.gateway.forwarding.Watch;
+import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ViewMessage;
 import dev.leasehold.protocol.object.WatchRequest;
+import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +21,13 @@ final class SimulatedWatch implements Watch.Listener {
   final Watch watch;
   private final Consumer<Update> onUpdate;
   private final Consumer<ObjectReply.Failure> onFailure;
+  private final EntityDecoder decoder = new EntityDecoder();
   private JsonNode value = NullNode.instance;
+
+  /** The zone to which a spatial view has followed its entity, or the watched object. */
+  String objectId;
+
+  long receivedBytes;
 
   /** Makes the watch pause at its next update, as for a slow client. */
   boolean isCongested;
@@ -29,6 +38,7 @@ final class SimulatedWatch implements Watch.Listener {
       Consumer<Update> onUpdate,
       Consumer<ObjectReply.Failure> onFailure) {
     watch = new Watch(objectId, request, this);
+    this.objectId = objectId;
     this.onUpdate = onUpdate;
     this.onFailure = onFailure;
   }
@@ -49,6 +59,16 @@ final class SimulatedWatch implements Watch.Listener {
     JsonNode patch = SimulatedClient.parseJson(message.operations());
     value = JsonPatch.applyPatch(value, patch);
     onUpdate.accept(new Update(message.version(), value, patch));
+  }
+
+  @Override
+  public void onEntities(ByteWriter changes) {
+    receivedBytes += changes.size();
+    JsonNode update = decoder.decodeUpdate(ByteBuffer.wrap(changes.toByteArray()));
+    JsonNode patch = update.get("patch");
+    value = patch == null ? update.path("value") : JsonPatch.applyPatch(value, patch);
+    objectId = update.path("zoneId").asText(objectId);
+    onUpdate.accept(new Update(update.path("version").asLong(), value, patch));
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.leasehold.protocol.control.NodeRole;
 import dev.leasehold.protocol.control.ScriptLogEntry;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.EventLoop;
+import dev.leasehold.worker.executor.DirectEndpoint;
 import dev.leasehold.worker.executor.ExecutorContext;
 import dev.leasehold.worker.executor.ExecutorLimits;
 import dev.leasehold.worker.executor.ObjectExecutor;
@@ -17,6 +18,9 @@ import java.util.random.RandomGenerator;
 
 /** One incarnation of a worker: the production lease renewer, executor and call forwarder. */
 final class SimulatedWorker extends SimulatedApiNode {
+  /** Follows a worker's name in the address of its executor. */
+  static final String DIRECT_SUFFIX = "/direct";
+
   final SimulatedThread executorThread;
 
   final ObjectExecutor executor;
@@ -33,13 +37,14 @@ final class SimulatedWorker extends SimulatedApiNode {
       SimulatedProcess process,
       ClusterRouter leaseRouter,
       Function<EventLoop, ClusterRouter> routerFactory,
+      SimulatedNetwork network,
       RandomGenerator random,
       SimulatedWorld world,
       ExecutorLimits limits,
       long heapBytes,
       WorkerMetrics metrics,
       Consumer<ScriptLogEntry> scriptLog) {
-    super(NodeRole.WORKER, process, leaseRouter, routerFactory);
+    super(NodeRole.WORKER, process, leaseRouter, routerFactory, network);
     executorThread = new SimulatedThread(process);
     memory =
         new WorkerMemory(
@@ -64,7 +69,9 @@ final class SimulatedWorker extends SimulatedApiNode {
                 metrics,
                 scriptLog,
                 memory,
-                limits));
+                limits,
+                new DirectEndpoint(process.name + DIRECT_SUFFIX, forwarder::getRoutes)));
+    network.listen(process.name + DIRECT_SUFFIX, executorThread, executor::acceptDirectLink);
     membership = new CellMembership(renewer, links, executor::serveShards);
     startGateway();
     executor.start();

@@ -245,6 +245,7 @@ class CrashLoopTest {
         process,
         new ClusterRouter(process, cluster.network, cluster.storeNames),
         loop -> new ClusterRouter(loop, cluster.network, cluster.storeNames),
+        cluster.network,
         cluster.random.split(),
         world,
         ExecutorLimits.DEFAULT,

@@ -3,6 +3,7 @@ package dev.leasehold.testkit.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.leasehold.gateway.forwarding.Forwarder;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.WatchRequest;
 import java.time.Duration;
@@ -65,6 +66,12 @@ abstract class WatchTestBase extends ScriptedClusterTestBase {
   /** Returns after the first value or the failure. */
   Watcher watchThrough(
       String workerName, String objectId, String view, String arguments, String subject) {
+    return watchThrough(
+        cluster.workers.get(workerName).forwarder, objectId, view, arguments, subject);
+  }
+
+  Watcher watchThrough(
+      Forwarder forwarder, String objectId, String view, String arguments, String subject) {
     Watcher watcher =
         new Watcher(
             objectId,
@@ -73,7 +80,7 @@ abstract class WatchTestBase extends ScriptedClusterTestBase {
                 arguments.replace('\'', '"').getBytes(UTF_8),
                 subject,
                 subject.contains("/")));
-    cluster.workers.get(workerName).forwarder.startWatch(watcher.client.watch);
+    forwarder.startWatch(watcher.client.watch);
     cluster.runUntil(
         "the watch has started or failed",
         () -> !watcher.updates.isEmpty() || watcher.failure != null);

@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Views through each client library, the WebSocket protocol and the console. */
+/** Views and signals through each client library, the WebSocket protocol and the console. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class ViewsClusterTest {
   @TempDir static Path directory;
@@ -71,6 +71,11 @@ class ViewsClusterTest {
   @Test
   void csharpClientAppliesPatchesAcrossReconnect() throws Exception {
     programs.runProgram("mono", programs.compileCsharp("WatchTest"));
+  }
+
+  @Test
+  void csharpClientSendsSignalsAndFollowsSpatialView() throws Exception {
+    programs.runProgram("mono", programs.compileCsharp("SignalTest"));
   }
 
   /** It kills a worker. */

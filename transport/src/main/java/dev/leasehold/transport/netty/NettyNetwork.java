@@ -177,7 +177,7 @@ public final class NettyNetwork implements Network {
    * Binds {@code address} and waits for the result, so the caller must not run on {@code
    * acceptLoop}. A connection is refused if {@code services} returns null for its service ID.
    */
-  public AutoCloseable listenForServices(
+  public Listening listenForServices(
       String address, NettyEventLoop acceptLoop, IntFunction<@Nullable Service> services) {
     ChannelFuture binding =
         new ServerBootstrap()
@@ -201,14 +201,30 @@ public final class NettyNetwork implements Network {
       String message = "Cannot listen on " + address + ": " + binding.cause().getMessage();
       throw new UncheckedIOException(message, new IOException(message, binding.cause()));
     }
-    return () -> {
-      if (binding.channel().isOpen()) {
-        ChannelFuture closing = binding.channel().close();
-        if (!acceptLoop.getNettyLoop().inEventLoop()) {
+    return new Listening(binding.channel());
+  }
+
+  /** A bound port. */
+  public static final class Listening implements AutoCloseable {
+    private final Channel channel;
+
+    private Listening(Channel channel) {
+      this.channel = channel;
+    }
+
+    public InetSocketAddress getAddress() {
+      return (InetSocketAddress) channel.localAddress();
+    }
+
+    @Override
+    public void close() {
+      if (channel.isOpen()) {
+        ChannelFuture closing = channel.close();
+        if (!channel.eventLoop().inEventLoop()) {
           closing.awaitUninterruptibly();
         }
       }
-    };
+    }
   }
 
   /**

@@ -82,6 +82,9 @@ final class Activation extends SchedulerEntry {
   /** Null while no client watches a view. Belongs to {@link ObjectWatches}. */
   @Nullable ObjectWatches watches;
 
+  /** Null unless the object has volatile state, sends signals or has a direct route. */
+  @Nullable VolatileObject volatileObject;
+
   private @Nullable ObjectLog log;
   private boolean isLogUnusable;
   private boolean isDeactivationRequested;

@@ -53,6 +53,11 @@ final class ActivationDriver implements Scheduler.Tasks {
   private final TurnRunner turns;
   private final LocalDelivery localDelivery;
   private final ViewPublisher views;
+  private final VolatileRunner volatiles;
+  final ReleasedStates releasedStates;
+
+  /** Whether the current visit may run signals and a frame. */
+  private boolean isVolatileVisit;
 
   /**
    * The excess log at which handlers are saved in a snapshot. A load takes several times as much
@@ -95,6 +100,8 @@ final class ActivationDriver implements Scheduler.Tasks {
         new TurnRunner(context, clock, turn, releases, admission, chainBudget, logLimit, handlers);
     localDelivery = new LocalDelivery(clock, turn.group, turns, releases, logLimit);
     views = new ViewPublisher(context, clock, turn, scheduler, handlers);
+    volatiles = new VolatileRunner(context, clock, turn, scheduler, handlers, views);
+    releasedStates = new ReleasedStates(context, clock, memory);
   }
 
   void forgetInactiveChains() {
@@ -110,6 +117,13 @@ final class ActivationDriver implements Scheduler.Tasks {
   public void runScheduledWork(Activation activation) {
     // The inputs that have waited for a load do not wait again, behind those of other objects.
     visitActivation(activation, !activation.isLoaded() && activation.mailbox.hasRunnableInput());
+  }
+
+  @Override
+  public void runVolatileWork(Activation activation) {
+    isVolatileVisit = true;
+    runTurns(activation, /* isForInputs= */ true, 0);
+    isVolatileVisit = false;
   }
 
   private void visitActivation(Activation activation, boolean isForInputs) {
@@ -178,8 +192,12 @@ final class ActivationDriver implements Scheduler.Tasks {
         return false;
       }
     }
+    if (!volatiles.fetchState(activation)) {
+      return false;
+    }
     if (activation.isDeactivationRequested()) {
       if (!activationsInBackoff.contains(activation)) {
+        releasedStates.keepState(activation);
         deactivateObject(activation);
       }
       return false;
@@ -192,7 +210,18 @@ final class ActivationDriver implements Scheduler.Tasks {
             || (bindRelease(activation) && checkLease(activation));
     return isBound
         && (activation.getBlockingFailure() != null
-            || (replayHandlers(activation) && compactLog(activation)));
+            || (replayHandlers(activation)
+                && compactLog(activation)
+                && initVolatileState(activation)));
+  }
+
+  /** Returns whether a turn may follow. If not, the activation will be woken. */
+  private boolean initVolatileState(Activation activation) {
+    if (!VolatileObject.needsInit(activation)) {
+      return true;
+    }
+    volatiles.initState(activation);
+    return checkLease(activation);
   }
 
   /**
@@ -241,6 +270,7 @@ final class ActivationDriver implements Scheduler.Tasks {
         return true;
       }
       log.requestHandlerSnapshot();
+      releasedStates.keepState(activation);
       deactivateObject(activation);
       return false;
     }
@@ -418,12 +448,25 @@ final class ActivationDriver implements Scheduler.Tasks {
   }
 
   private void endVisit(Activation activation, boolean isForInputs) {
+    VolatileObject volatileObject = activation.volatileObject;
+    if (volatileObject != null) {
+      if (isVolatileVisit) {
+        volatiles.runWork(activation, volatileObject);
+      }
+      volatiles.exposeChanges(activation, volatileObject);
+    }
     if (activation.watches != null) {
       views.publishUpdates(activation, activation.watches);
     }
+    if (volatileObject != null) {
+      volatiles.endVisit(activation, volatileObject);
+    }
     context.memory().declinedLoads.clearDeclines(activation.objectId);
     ObjectLog log = activation.getLog();
-    memory.setSize(activation, log.estimateHeapBytes());
+    memory.setSize(
+        activation,
+        log.estimateHeapBytes()
+            + (volatileObject == null ? 0 : volatileObject.inbox.getHeapBytes()));
     long idleDelayMillis = getIdleDelayMillis(activation);
     if (!isForInputs) {
       if (log.hasSnapshotChunk()) {

@@ -28,7 +28,8 @@ public record ExecutorContext(
     WorkerMetrics metrics,
     Consumer<ScriptLogEntry> scriptLog,
     WorkerMemory memory,
-    ExecutorLimits limits) {
+    ExecutorLimits limits,
+    DirectEndpoint direct) {
   EventLoop getLoop() {
     return router.getLoop();
   }

@@ -127,6 +127,12 @@ final class HandlerRunner {
       Chain chain,
       ReplyAddress replyAddress) {
     Activation activation = turn.getActivation();
+    if (type.volatileBinding != null
+        && method.kind != HandlerKind.MIGRATION
+        && VolatileObject.needsInit(activation)) {
+      // This turn has created the object.
+      VolatileObject.initState(activation, context.metrics(), this);
+    }
     HandlerContext handler =
         new HandlerContext(
             replyAddress,

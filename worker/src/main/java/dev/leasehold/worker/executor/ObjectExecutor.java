@@ -7,6 +7,7 @@ import dev.leasehold.protocol.control.FunctionActivity;
 import dev.leasehold.protocol.shard.Quarantine;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.transport.ClusterRouter;
+import dev.leasehold.transport.Connection;
 import dev.leasehold.transport.EventLoop;
 import dev.leasehold.worker.lease.RegistrationLease;
 import java.time.Duration;
@@ -54,6 +55,7 @@ public final class ObjectExecutor implements AutoCloseable {
   private final OverdueTicks overdueTicks;
   private final LockAges lockAges;
   private final ShardRegistrations registrations;
+  private final DirectLinkServer directLinks;
 
   private volatile ExecutorStatus status = ExecutorStatus.EMPTY;
   private volatile boolean hasLoadedRelease;
@@ -88,6 +90,7 @@ public final class ObjectExecutor implements AutoCloseable {
         new ActivationDriver(
             context, clock, turn, scheduler, releases, admission, memory, crashLoops, logLimit);
     registrations = new ShardRegistrations(context.router(), clock, this::createRegistration);
+    directLinks = new DirectLinkServer(context, scheduler, registrations, driver.releasedStates);
   }
 
   public void start() {
@@ -133,6 +136,11 @@ public final class ObjectExecutor implements AutoCloseable {
         lease -> lease.wasValidWithin(TOLERATED_LAPSE_NANOS, loop.getNanoTime()));
   }
 
+  /** Returns the listener for a new connection of a gateway. Both run on the executor's loop. */
+  public Connection.Listener acceptDirectLink() {
+    return directLinks.acceptLink();
+  }
+
   public ExecutorStatus getStatus() {
     return status;
   }
@@ -169,7 +177,8 @@ public final class ObjectExecutor implements AutoCloseable {
   /** Stops taking objects and moves all away, paced. Completes when that is committed. */
   public CompletableFuture<?> drain() {
     return CompletableFuture.supplyAsync(registrations::drainAll, loop)
-        .thenCompose(drained -> drained);
+        .thenCompose(drained -> drained)
+        .thenComposeAsync(_ -> driver.releasedStates.awaitEmpty(), loop);
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.leasehold.worker.executor;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.leasehold.protocol.object.DirectMessage;
 import dev.leasehold.protocol.object.WatchRequest;
 import dev.leasehold.protocol.shard.Delivery;
 import dev.leasehold.script.view.ViewEvaluation;
@@ -12,8 +13,10 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -49,16 +52,32 @@ final class ObjectWatches {
     final int gatewayNumber;
     final WatchRequest request;
 
+    /** Null if the updates go through the shard's leader. */
+    final @Nullable DirectRoute route;
+
+    /** The ID by which the leader, or the gateway of {@link #route}, knows the watch. */
+    final long receiverId;
+
     /** Null until the snapshot is sent. */
     @Nullable ViewValue sentValue;
+
+    /** The scripts under which the latest snapshot was sent; null before the first. */
+    @Nullable TypeBinding snapshotType;
 
     private @Nullable SharedEvaluation shared;
     private boolean isPending;
 
-    private Watch(Delivery.Watch delivery) {
-      id = delivery.watchId();
-      gatewayNumber = delivery.gatewayNumber();
-      request = WatchRequest.CODEC.decode(delivery.request());
+    private Watch(
+        long id,
+        int gatewayNumber,
+        WatchRequest request,
+        @Nullable DirectRoute route,
+        long receiverId) {
+      this.id = id;
+      this.gatewayNumber = gatewayNumber;
+      this.request = request;
+      this.route = route;
+      this.receiverId = receiverId;
     }
   }
 
@@ -77,6 +96,9 @@ final class ObjectWatches {
    */
   private final SequencedMap<String, ArrayDeque<Watch>> pendingWatches = new LinkedHashMap<>(2);
 
+  /** The watches of spatial views that may be out of date, and wait for the next frame. */
+  private final Set<Watch> deferredWatches = new LinkedHashSet<>(0);
+
   private final Map<Key, SharedEvaluation> evaluations = new HashMap<>(2);
   private @Nullable ViewEvaluator evaluator;
   private @Nullable WorkerMemory memory;
@@ -86,6 +108,7 @@ final class ObjectWatches {
 
   // The object's version and scripts at the latest round.
   private long evaluatedVersion;
+  private long evaluatedVolatileVersion;
   private @Nullable TypeBinding evaluatedType;
 
   private ObjectWatches(Activation activation, long nowNanos) {
@@ -94,11 +117,28 @@ final class ObjectWatches {
   }
 
   static void addWatch(Activation activation, Delivery.Watch delivery, long nowNanos) {
-    removeWatch(activation, delivery.watchId());
+    long id = delivery.watchId();
+    addWatch(
+        activation,
+        new Watch(
+            id, delivery.gatewayNumber(), WatchRequest.CODEC.decode(delivery.request()), null, id),
+        nowNanos);
+  }
+
+  static void addDirectWatch(
+      DirectRoute route, long id, DirectMessage.Watch message, long nowNanos) {
+    addWatch(
+        route.activation,
+        new Watch(id, route.gatewayNumber, message.request(), route, message.watchId()),
+        nowNanos);
+  }
+
+  private static void addWatch(Activation activation, Watch watch, long nowNanos) {
+    removeWatch(activation, watch.id);
     if (activation.watches == null) {
       activation.watches = new ObjectWatches(activation, nowNanos);
     }
-    Watch watch = new Watch(delivery);
+
     activation.watches.watches.put(watch.id, watch);
     activation.watches.markPending(watch);
   }
@@ -114,12 +154,21 @@ final class ObjectWatches {
     if (shared != null && --shared.watchCount == 0 && shared.evaluation.getFailure() == null) {
       table.discardEvaluation(shared);
     }
+    table.deferredWatches.remove(watch);
     if (table.watches.isEmpty()) {
-      removeAllWatches(activation);
+      closeTable(activation);
     }
   }
 
+  /** The leader, or a gateway that learns of its lost route, sends each watch again. */
   static void removeAllWatches(Activation activation) {
+    if (activation.volatileObject != null) {
+      activation.volatileObject.loseRoutes();
+    }
+    closeTable(activation);
+  }
+
+  private static void closeTable(Activation activation) {
     ObjectWatches table = activation.watches;
     if (table != null) {
       activation.watches = null;
@@ -134,7 +183,23 @@ final class ObjectWatches {
 
   /** Returns whether a watch may be out of date. */
   boolean hasWork() {
-    return !pendingWatches.isEmpty() || hasChanged();
+    return !pendingWatches.isEmpty()
+        || hasChanged()
+        || (activation.volatileObject != null
+            && activation.volatileObject.publishedVersion > evaluatedVolatileVersion);
+  }
+
+  void deferWatch(Watch watch) {
+    deferredWatches.add(watch);
+  }
+
+  boolean hasDeferredWatches() {
+    return !deferredWatches.isEmpty();
+  }
+
+  void resumeDeferredWatches() {
+    deferredWatches.forEach(this::markPending);
+    deferredWatches.clear();
   }
 
   private boolean hasChanged() {
@@ -149,7 +214,8 @@ final class ObjectWatches {
    */
   void beginRound(WorkerMemory workerMemory) {
     memory = workerMemory;
-    if (hasChanged()) {
+    long volatileVersion = VolatileObject.getStateChangeCount(activation);
+    if (hasChanged() || evaluatedVolatileVersion != volatileVersion) {
       watches.values().forEach(this::markPending);
     }
     discardEvaluations(shared -> shared.watchCount == 0 && !shared.isRecent);
@@ -157,11 +223,12 @@ final class ObjectWatches {
     long version = activation.getLog().getVersion();
     if (evaluatedType != activation.getType()) {
       discardEvaluations(_ -> true);
-    } else if (evaluatedVersion != version) {
+    } else if (evaluatedVersion != version || evaluatedVolatileVersion != volatileVersion) {
       discardEvaluations(shared -> getEvaluator().isOutdated(shared.evaluation));
     }
     evaluatedType = activation.getType();
     evaluatedVersion = version;
+    evaluatedVolatileVersion = volatileVersion;
     if (evaluator != null) {
       evaluator.forgetChanges();
     }

@@ -12,6 +12,8 @@ import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.protocol.object.ObjectRequest;
 import dev.leasehold.script.StateTooLargeException;
 import dev.leasehold.script.SuspendedHandler;
+import dev.leasehold.script.state.InvalidValueException;
+import dev.leasehold.script.state.VolatileState;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -174,10 +176,24 @@ final class OperatorRequests {
     json.writeNumberField("tickNumber", activation.getTickNumber());
     json.writeBooleanField("ticking", activation.isTicking());
     ObjectDescription.writeFields(activation.getLog(), maxListLength, json);
+    writeVolatileState(activation, json);
     if (activation.getBlockingFailure() != null) {
       json.writeStringField("blockedReason", activation.getBlockingFailure().message());
     }
     json.writeEndObject();
+  }
+
+  private static void writeVolatileState(Activation activation, JsonGenerator json)
+      throws IOException {
+    if (activation.volatileObject != null && activation.volatileObject.stateVersion != 0) {
+      try {
+        byte[] state = activation.getScript().getVolatileState().toJson(VolatileState.MAX_BYTES);
+        json.writeFieldName("volatile");
+        json.writeRawValue(new String(state, UTF_8));
+      } catch (InvalidValueException error) {
+        json.writeStringField("volatileOmittedReason", error.prependPath("volatile").getMessage());
+      }
+    }
   }
 
   private static void writeHandlers(Activation activation, JsonGenerator json) throws IOException {

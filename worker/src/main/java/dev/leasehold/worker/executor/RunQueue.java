@@ -25,7 +25,10 @@ final class RunQueue implements Work {
     CLIENT_MESSAGES,
     /** Ticks and timers. */
     TICKS,
-    TICK_MESSAGES
+    TICK_MESSAGES,
+
+    /** Signals and frames. */
+    VOLATILE
   }
 
   private static final int GROUP_SIZE = 16;

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>Preparing copies, loading and resuming get as much as all other work.
  *   <li>Clients' commands, with the messages that descend from them, get three times as much as
  *       ticks with theirs. A backlog of ticks therefore delays no command, and late ticks catch up
- *       with the time that commands leave.
+ *       with the time that commands leave. Signals and frames get half of the ticks' share.
  *   <li>On either side, messages get most of the time, so that work that has begun finishes first.
  * </ol>
  *
@@ -43,6 +43,8 @@ final class Scheduler {
     void runInputs(Activation activation);
 
     void runScheduledWork(Activation activation);
+
+    void runVolatileWork(Activation activation);
   }
 
   private final EventLoop loop;
@@ -58,6 +60,7 @@ final class Scheduler {
   private final RunQueue clientMessages =
       new RunQueue(RunQueue.Kind.CLIENT_MESSAGES, this::runInputs);
   private final RunQueue tickMessages = new RunQueue(RunQueue.Kind.TICK_MESSAGES, this::runInputs);
+  private final RunQueue volatileWork = new RunQueue(RunQueue.Kind.VOLATILE, this::runVolatileWork);
   private final TickQueues ticks;
   private final Preparations preparations = new Preparations();
   private final Work clientWork =
@@ -82,7 +85,10 @@ final class Scheduler {
     Work tickWork = new WeightedShare(tickMessages, MESSAGE_TO_ROOT_TIME_RATIO, ticks);
     allWork =
         new WeightedShare(
-            new WeightedShare(clientWork, CLIENT_TO_TICK_TIME_RATIO, tickWork),
+            new WeightedShare(
+                clientWork,
+                CLIENT_TO_TICK_TIME_RATIO,
+                new WeightedShare(tickWork, 1, volatileWork)),
             1,
             new WeightedShare(resumptions, 1, preparations));
     alarms = new Pacer(ALARM_INTERVAL_NANOS, BURST_ALARM_COUNT, loop.getNanoTime());
@@ -117,6 +123,12 @@ final class Scheduler {
             : activation.mailbox.hasCommand() ? commands : tickMessages;
     if (queue.addActivation(activation)) {
       hasNewInputs = true;
+      requestSlice();
+    }
+  }
+
+  void scheduleVolatileWork(Activation activation) {
+    if (volatileWork.addActivation(activation)) {
       requestSlice();
     }
   }
@@ -213,6 +225,12 @@ final class Scheduler {
   private long runScheduledWork(Activation activation) {
     long startNanos = clock.getNanoTime();
     Objects.requireNonNull(tasks).runScheduledWork(activation);
+    return getCostNanos(startNanos);
+  }
+
+  private long runVolatileWork(Activation activation) {
+    long startNanos = clock.getNanoTime();
+    Objects.requireNonNull(tasks).runVolatileWork(activation);
     return getCostNanos(startNanos);
   }
 

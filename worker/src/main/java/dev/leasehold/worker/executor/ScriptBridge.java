@@ -13,6 +13,7 @@ import dev.leasehold.protocol.control.ScriptLogEntry;
 import dev.leasehold.protocol.object.ObjectEvent;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.script.CallPreview;
+import dev.leasehold.script.HandlerKind;
 import dev.leasehold.script.LedgerView;
 import dev.leasehold.script.LoadedRelease;
 import dev.leasehold.script.ScriptHost;
@@ -133,6 +134,7 @@ final class ScriptBridge implements ScriptHost {
           changeBalance(currency, difference);
       case PreparedCall.SetTimer(ObjectTimer timer) ->
           turn.getActivation().getSchedule().setTimer(timer);
+      case PreparedCall.SendSignal sent -> signal(sent.targets(), sent.name(), sent.arguments());
       case PreparedCall.CancelTimer(String name) -> cancelTimer(name);
       case PreparedCall.SetTicking(boolean isTicking) -> setTicking(isTicking);
     }
@@ -173,6 +175,11 @@ final class ScriptBridge implements ScriptHost {
 
   @Override
   public long getElapsedMillis() {
+    VolatileObject volatileObject = turn.getActivation().volatileObject;
+    MethodBinding method = turn.getChargedMethod();
+    if (volatileObject != null && method != null && method.kind == HandlerKind.FRAME) {
+      return volatileObject.frameElapsedMillis;
+    }
     Schedule schedule = turn.getActivation().getSchedule();
     return isFirstStepOfTick
         ? schedule.computeElapsedMillis(getWallTimeMillis())
@@ -390,6 +397,15 @@ final class ScriptBridge implements ScriptHost {
       turn.addEvent(event);
     } else {
       initEffectSink.accept(new InitEffect.Emit(event));
+    }
+  }
+
+  @Override
+  public void signal(List<String> targets, String name, byte[] arguments) {
+    if (callEffects != null) {
+      callEffects.add(new PreparedCall.SendSignal(targets, name, arguments));
+    } else {
+      VolatileObject.sendSignal(turn.getActivation(), context.metrics(), targets, name, arguments);
     }
   }
 

@@ -23,6 +23,10 @@ final class TypeBinding {
   final MethodBinding migration;
   final MethodBinding tick;
   private final MethodBinding withheldChanges;
+
+  /** Null if the type has no volatile state. */
+  final @Nullable VolatileBinding volatileBinding;
+
   final int typeHash;
   final CreationRateLimit creationLimit;
 
@@ -39,6 +43,10 @@ final class TypeBinding {
     releaseNumber = scripts.getRelease().number();
     String typeName = manifest.name();
     typeHash = CreatorTypes.hashType(typeName);
+    volatileBinding =
+        manifest.volatileState() == null
+            ? null
+            : new VolatileBinding(typeName, manifest.volatileState());
     creationLimit = new CreationRateLimit(manifest);
     isQueue = manifest.equals(RuntimeTypes.FEED) || manifest.equals(RuntimeTypes.SERVICE);
     isQueueSegment = manifest.equals(RuntimeTypes.SEGMENT);
@@ -94,6 +102,9 @@ final class TypeBinding {
     List<MethodBinding> functions = new ArrayList<>(List.of(init, migration, tick));
     functions.addAll(methodsAndQueries.values());
     functions.addAll(hooks.values());
+    if (volatileBinding != null) {
+      functions.addAll(volatileBinding.listFunctions());
+    }
     return functions;
   }
 }

@@ -3,16 +3,22 @@ package dev.leasehold.worker.executor;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.object.DirectMessage;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
+import dev.leasehold.protocol.object.OwnerAddress;
+import dev.leasehold.protocol.object.SpatialUpdate;
 import dev.leasehold.protocol.object.ViewMessage;
 import dev.leasehold.protocol.object.WatchRequest;
+import dev.leasehold.protocol.release.TypeManifest;
 import dev.leasehold.protocol.shard.UnloggedOutput;
+import dev.leasehold.script.view.SpatialEncoder;
 import dev.leasehold.script.view.ViewEvaluation;
 import dev.leasehold.script.view.ViewTooLargeException;
 import dev.leasehold.script.view.ViewValue;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -32,10 +38,14 @@ final class ViewPublisher {
   private static final long GATEWAY_NANOS_PER_BYTE = 1;
 
   /** {@code previous} is null for a snapshot. */
-  private record Transition(@Nullable ViewValue previous, ViewValue next) {}
+  private record Transition(
+      @Nullable ViewValue previous, ViewValue next, @Nullable String spatialView) {}
 
   /** An encoded {@link ViewMessage}, or null if the value is unchanged, and its receivers. */
-  private record Update(byte @Nullable [] message, List<Long> watchIds) {}
+  private record Update(
+      byte @Nullable [] message,
+      List<Long> watchIds,
+      Map<DirectRoute, List<Long>> watchIdsByRoute) {}
 
   private final ExecutorContext context;
   private final TurnClock clock;
@@ -64,7 +74,7 @@ final class ViewPublisher {
     }
     if (watches.pacer.getDelayNanos(clock.getNanoTime()) == 0) {
       long startNanos = clock.getNanoTime();
-      long gatewayNanos = new Round(activation, watches).updateWatches();
+      long gatewayNanos = new Round(activation, watches, /* isFrame= */ false).updateWatches();
       clock.refresh();
       watches.pacer.chargeRound(startNanos, clock.getNanoTime(), gatewayNanos);
     }
@@ -81,6 +91,15 @@ final class ViewPublisher {
     }
   }
 
+  /** Runs the round that ends a frame. The scheduler limits its share of time, not the pacer. */
+  void publishFrame(Activation activation, ObjectWatches watches) {
+    watches.resumeDeferredWatches();
+    if (watches.hasWork()) {
+      new Round(activation, watches, /* isFrame= */ true).updateWatches();
+      clock.refresh();
+    }
+  }
+
   /** Returns why the object, under the release that it runs, does not serve a watch, or null. */
   private static @Nullable Failure checkWatch(Activation activation, WatchRequest request) {
     TypeBinding type = activation.getType();
@@ -88,7 +107,11 @@ final class ViewPublisher {
       return activation.getBlockingFailure();
     } else if (type == null) {
       return RequestFailures.createUnknownType(activation);
-    } else if (!type.manifest.views().contains(request.view())) {
+    } else if (!request.isForOwner()
+        && !(request.isForEntities()
+                ? type.manifest.getSpatialViews().keySet()
+                : type.manifest.views())
+            .contains(request.view())) {
       return RequestFailures.createNotFound(
           "Type %s has no view %s in release %d"
               .formatted(type.manifest.name(), request.view(), type.releaseNumber));
@@ -111,12 +134,14 @@ final class ViewPublisher {
   private final class Round {
     private final Activation activation;
     private final ObjectWatches watches;
+    private final boolean isFrame;
     private final Map<Transition, Update> updatesByTransition = new HashMap<>();
     private final List<Update> updates = new ArrayList<>();
     private final Int2LongOpenHashMap nanosByGateway = new Int2LongOpenHashMap(2);
     private long byteCount;
 
-    Round(Activation activation, ObjectWatches watches) {
+    Round(Activation activation, ObjectWatches watches, boolean isFrame) {
+      this.isFrame = isFrame;
       this.activation = activation;
       this.watches = watches;
     }
@@ -142,20 +167,60 @@ final class ViewPublisher {
           break;
         }
       }
-      for (Update update : updates) {
+      updates.forEach(this::sendUpdate);
+      return nanosByGateway.values().longStream().max().orElse(0);
+    }
+
+    private void sendUpdate(Update update) {
+      byte[] message = requireNonNull(update.message());
+      if (!update.watchIds().isEmpty()) {
         activation.registration.addOutput(
             new UnloggedOutput.ViewUpdate(
                 activation.objectId,
                 activation.epoch,
                 activation.getRecordVersion(),
                 update.watchIds(),
-                requireNonNull(update.message())));
+                message));
       }
-      return nanosByGateway.values().longStream().max().orElse(0);
+      update
+          .watchIdsByRoute()
+          .forEach(
+              (route, watchIds) ->
+                  requireNonNull(activation.volatileObject)
+                      .gate
+                      .holdOutput(
+                          new CommitGate.UpdateOutput(
+                              route, new DirectMessage.Update(route.id, watchIds, message))));
     }
 
     /** Returns the failure that ends {@code watch}, or null. */
     private @Nullable Failure updateWatch(ObjectWatches.Watch watch) {
+      TypeBinding type = requireNonNull(activation.getType());
+      if (watch.request.isForOwner()) {
+        if (watch.snapshotType == null) {
+          watch.snapshotType = type;
+          addReceiver(
+              createUpdate(
+                  new ViewMessage.Snapshot(
+                      0,
+                      OwnerAddress.CODEC.encode(
+                          new OwnerAddress(context.direct().address(), activation.epoch)))),
+              watch);
+        }
+        return null;
+      }
+      boolean isSpatial = watch.request.isForEntities();
+      if (isSpatial && !type.equals(watch.snapshotType)) {
+        // The snapshot has the new radius and access rule.
+        watch.sentValue = null;
+      } else if (isSpatial && !isFrame) {
+        watches.deferWatch(watch);
+        return null;
+      }
+      if (watch.snapshotType == null && watch.route != null && !isSpatial) {
+        // No leader has confirmed that this is still the owner, as it does for its own watches.
+        requireNonNull(activation.volatileObject).gate.requestRecord();
+      }
       ViewEvaluation evaluation = watches.findEvaluation(watch);
       boolean isKept = evaluation != null;
       if (evaluation == null) {
@@ -183,9 +248,17 @@ final class ViewPublisher {
                 .formatted(activation.objectId));
       }
       if (!value.equals(watch.sentValue)) {
+        String error = isSpatial ? SpatialEncoder.findError(value, type.manifest.name()) : null;
+        if (error != null) {
+          return Failure.createScriptError("spatialViews." + watch.request.view() + "." + error);
+        }
+        if (watch.sentValue == null) {
+          watch.snapshotType = type;
+        }
         addReceiver(
             updatesByTransition.computeIfAbsent(
-                new Transition(watch.sentValue, value), this::describeTransition),
+                new Transition(watch.sentValue, value, isSpatial ? watch.request.view() : null),
+                this::describeTransition),
             watch);
         watch.sentValue = value;
       }
@@ -193,8 +266,12 @@ final class ViewPublisher {
     }
 
     private ViewEvaluation evaluateView(WatchRequest request) {
+      TypeBinding type = requireNonNull(activation.getType());
       MethodBinding view =
-          requireNonNull(requireNonNull(activation.getType()).findMethodOrQuery(request.view()));
+          requireNonNull(
+              request.isForEntities()
+                  ? requireNonNull(type.volatileBinding).spatialQueries.get(request.view())
+                  : type.findMethodOrQuery(request.view()));
       turn.begin(activation);
       Chain chain =
           handlers.createChain(null).withPlayer(request.isFromPlayer() ? request.subject() : null);
@@ -204,7 +281,11 @@ final class ViewPublisher {
               .evaluateView(
                   () ->
                       handlers.startHandler(
-                          view, request.arguments(), request.subject(), chain, ReplyAddress.NONE));
+                          view,
+                          request.arguments(),
+                          request.isForEntities() ? null : request.subject(),
+                          chain,
+                          ReplyAddress.NONE));
       turn.finish();
       turn.group.complete();
       return evaluation;
@@ -214,10 +295,14 @@ final class ViewPublisher {
       long version = activation.getLog().getVersion();
       ViewValue previous = transition.previous();
       byte[] json =
-          previous == null ? transition.next().toJson() : transition.next().createPatch(previous);
+          transition.spatialView() != null
+              ? encodeEntities(transition, transition.spatialView())
+              : previous == null
+                  ? transition.next().toJson()
+                  : transition.next().createPatch(previous);
       clock.refresh();
       if (json == null) {
-        return new Update(null, List.of());
+        return new Update(null, List.of(), Map.of());
       }
       return createUpdate(
           previous == null
@@ -225,16 +310,44 @@ final class ViewPublisher {
               : new ViewMessage.Patch(version, json));
     }
 
+    /**
+     * Returns an encoded {@link SpatialUpdate}, or null if a gateway would learn nothing from it.
+     */
+    private byte @Nullable [] encodeEntities(Transition transition, String view) {
+      ViewValue previous = transition.previous();
+      byte[] changes = SpatialEncoder.encodeChanges(previous, transition.next());
+      List<String> neighborIds = SpatialEncoder.listNeighborIds(transition.next());
+      if (previous != null
+          && changes.length == 0
+          && neighborIds.equals(SpatialEncoder.listNeighborIds(previous))) {
+        return null;
+      }
+      TypeManifest type = requireNonNull(activation.getType()).manifest;
+      return SpatialUpdate.CODEC.encode(
+          new SpatialUpdate(
+              isFrame
+                  ? requireNonNull(activation.volatileObject).frameMillis
+                  : clock.getWallTimeMillis(),
+              requireNonNull(type.volatileState()).frameIntervalMillis(),
+              requireNonNull(type.getSpatialViews().get(view)),
+              type.playerAccess().get(view),
+              neighborIds,
+              changes));
+    }
+
     private Update createUpdate(ViewMessage message) {
       byte[] encoded = ViewMessage.CODEC.encode(message);
       byteCount += encoded.length;
-      updates.add(new Update(encoded, new ArrayList<>()));
+      updates.add(new Update(encoded, new ArrayList<>(), new LinkedHashMap<>()));
       return updates.getLast();
     }
 
     private void addReceiver(Update update, ObjectWatches.Watch watch) {
       if (update.message() != null) {
-        update.watchIds().add(watch.id);
+        (watch.route == null
+                ? update.watchIds()
+                : update.watchIdsByRoute().computeIfAbsent(watch.route, _ -> new ArrayList<>()))
+            .add(watch.receiverId);
         nanosByGateway.addTo(
             watch.gatewayNumber,
             GATEWAY_NANOS_PER_MESSAGE + GATEWAY_NANOS_PER_BYTE * update.message().length);

@@ -26,6 +26,9 @@ public final class WorkerMetrics {
 
   final LongAdder turns;
   final LongAdder ticks;
+  final LongAdder signals;
+  final LongAdder droppedSignals;
+  final LongAdder frames;
   final LongAdder objectMessages;
   final LongAdder localMessages;
   final LongAdder activations;
@@ -67,8 +70,13 @@ public final class WorkerMetrics {
             function -> registry.counter(KEPT_CHANGES, "function", function));
     // The series of a function appears only with its first count.
     registry.counter(KEPT_CHANGES, "function", "");
-    turns = registerCounter("leasehold.turns", "Turns run, including reads");
+    turns = registerCounter("leasehold.turns", "Turns run, including reads, signals and frames");
     ticks = registerCounter("leasehold.ticks", "Ticks run");
+    signals = registerCounter("leasehold.signals", "Signals run");
+    droppedSignals =
+        registerCounter(
+            "leasehold.signals.dropped", "Signals that reached this worker and were not run");
+    frames = registerCounter("leasehold.frames", "Frames run");
     objectMessages =
         registerCounter(
             "leasehold.object.messages", "Calls and sends from objects that were handled");

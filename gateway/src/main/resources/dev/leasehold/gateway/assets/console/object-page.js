@@ -18,7 +18,13 @@ const EVENT_RENDER_DELAY_MS = 200;
  * @param {string} objectId
  */
 export function showObject(page, objectId) {
-  const client = new LeaseholdClient({ urls: [location.origin], token: page.token });
+  const client = new LeaseholdClient({
+    urls: [location.origin],
+    token: page.token,
+    onSignalError: (error) => page.findElement("#call-result").replaceChildren(renderFailure(error)),
+  });
+  /** @type {string[]} */
+  let signalNames = [];
   page.signal.addEventListener("abort", () => client.close());
   page.findElement("#object-id").textContent = objectId;
   page.pollJson(`/v1/objects/${objectId.split("/").map(encodeURIComponent).join("/")}`, 1000, (object) =>
@@ -29,8 +35,10 @@ export function showObject(page, objectId) {
   page.pollJson(
     `/v1/admin/type-methods?type=${encodeURIComponent(objectId.split("/")[0])}`,
     5000,
-    ({ methods, queries, views }) => {
-      renderViewOptions(page, views);
+    ({ methods, queries, views, signals, spatialViews }) => {
+      signalNames = signals;
+      renderViewOptions(page, [...views, ...spatialViews]);
+      renderMethodButtons(page.findElement("#signals"), "Signals:", signals);
       renderMethodButtons(page.findElement("#methods"), "Methods:", methods);
       renderMethodButtons(page.findElement("#queries"), "Queries:", queries);
     },
@@ -47,13 +55,14 @@ export function showObject(page, objectId) {
     button.toggleAttribute("disabled", true);
     output.replaceChildren();
     try {
-      output.append(
-        formatJson(
-          await client.call(objectId, method.trim(), parseArguments(args.trim() || "{}"), {
-            caller: caller.trim() || undefined,
-          }),
-        ),
-      );
+      const values = parseArguments(args.trim() || "{}");
+      const options = { caller: caller.trim() || undefined };
+      if (signalNames.includes(method.trim())) {
+        client.signal(objectId, method.trim(), values, options);
+        output.append("Sent. A signal has no response.");
+      } else {
+        output.append(formatJson(await client.call(objectId, method.trim(), values, options)));
+      }
     } catch (error) {
       output.append(renderFailure(error));
     }
@@ -160,6 +169,9 @@ function renderObject(page, object) {
     Items: itemCount > MAX_ROW_COUNT ? `${itemCount} (${MAX_ROW_COUNT} listed)` : itemCount,
   });
   updateChildren(page.findElement("#state"), [new Text(object.stateOmittedReason ?? formatJson(object.state))]);
+  const volatileText = object.volatileOmittedReason ?? (object.volatile && formatJson(object.volatile));
+  page.findElement("#volatile").toggleAttribute("hidden", !volatileText);
+  updateChildren(page.findElement("#volatile pre"), [new Text(volatileText ?? "")]);
   const reservedBalances = Object.entries(object.reservedBalances).map(([currency, amount]) => [
     `${currency} (reserved)`,
     amount,

@@ -1,0 +1,178 @@
+package dev.leasehold.benchmark.zone;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.leasehold.protocol.codec.ByteReader;
+import dev.leasehold.protocol.object.SpatialUpdate;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One walking player and its copy of the spatial view. Its heading is the number of its latest
+ * move, so that each receiver can tell how old the move is. It belongs to one thread.
+ */
+final class ZonePlayer {
+  static final String ID_PREFIX = "player/";
+  static final int SCALE = SpatialUpdate.SCALE;
+
+  private static final double METRES_PER_MOVE = 0.5;
+  private static final double TURN_PROBABILITY = 0.02;
+
+  /** Covers 25 s. */
+  private static final int REMEMBERED_MOVE_COUNT = 256;
+
+  private static final int COORDINATE_COUNT = 4;
+  private static final int HEADING = 3;
+
+  /** Gets the time from a move until a client had it, or a later one. */
+  interface MoveListener {
+    void onMoveReceived(boolean isOwn, long delayNanos);
+  }
+
+  private static final class Entity {
+    final String id;
+    final @Nullable ZonePlayer player;
+    final int[] coordinates = new int[COORDINATE_COUNT];
+
+    Entity(String id, @Nullable ZonePlayer player) {
+      this.id = id;
+      this.player = player;
+    }
+  }
+
+  final String id;
+  final String token;
+  private final ZoneLayout layout;
+  private final SplittableRandom random;
+  private final AtomicLongArray moveTimesNanos = new AtomicLongArray(REMEMBERED_MOVE_COUNT);
+  private final List<@Nullable Entity> entitiesBySlot = new ArrayList<>();
+  private double x;
+  private double z;
+  private double direction;
+  private int moveNumber;
+  private int receivedOwnMoveNumber;
+
+  /** The zone that has the player's entity, or -1. */
+  int zoneIndex = -1;
+
+  ZonePlayer(int index, String token, ZoneLayout layout) {
+    id = ID_PREFIX + index;
+    this.token = token;
+    this.layout = layout;
+    random = new SplittableRandom(index);
+    x = random.nextDouble(layout.getSize());
+    z = random.nextDouble(layout.getSize());
+    direction = random.nextDouble(2 * Math.PI);
+  }
+
+  int findZone() {
+    return layout.findZone(x, z);
+  }
+
+  void advance(long nowNanos) {
+    double nextX = x + METRES_PER_MOVE * Math.cos(direction);
+    double nextZ = z + METRES_PER_MOVE * Math.sin(direction);
+    if (Math.min(nextX, nextZ) < 0
+        || Math.max(nextX, nextZ) >= layout.getSize()
+        || random.nextDouble() < TURN_PROBABILITY) {
+      direction = random.nextDouble(2 * Math.PI);
+    } else {
+      x = nextX;
+      z = nextZ;
+    }
+    moveTimesNanos.setRelease(++moveNumber % REMEMBERED_MOVE_COUNT, nowNanos);
+  }
+
+  /** Returns the coordinates that the other clients should get. */
+  List<Integer> getPosition() {
+    return List.of((int) Math.rint(x * SCALE), 0, (int) Math.rint(z * SCALE), moveNumber);
+  }
+
+  String formatPosition() {
+    return "{\"x\":"
+        + Math.rint(x * SCALE) / SCALE
+        + ",\"z\":"
+        + Math.rint(z * SCALE) / SCALE
+        + ",\"heading\":"
+        + (double) moveNumber / SCALE
+        + "}";
+  }
+
+  Map<String, List<Integer>> listEntities() {
+    return entitiesBySlot.stream()
+        .filter(Objects::nonNull)
+        .collect(
+            Collectors.toMap(
+                entity -> entity.id, entity -> Arrays.stream(entity.coordinates).boxed().toList()));
+  }
+
+  void clearEntities() {
+    entitiesBySlot.clear();
+  }
+
+  /** Applies a binary update. Only if {@code timesOthers} are other players' moves reported. */
+  void applyUpdate(
+      ByteReader input, List<ZonePlayer> players, boolean timesOthers, MoveListener listener) {
+    long nowNanos = System.nanoTime();
+    input.readByte();
+    input.skipBytes(input.readByte());
+    input.readLong();
+    while (input.hasRemaining()) {
+      long header = input.readLong();
+      int slot = (int) (header >>> SpatialUpdate.FLAG_BITS);
+      boolean isAdded = (header & SpatialUpdate.ADDED) != 0;
+      if ((header & SpatialUpdate.REMOVED) != 0) {
+        if (isAdded) {
+          input.readString();
+        } else {
+          entitiesBySlot.set(slot, null);
+        }
+        continue;
+      } else if (isAdded) {
+        addEntity(slot, input.readString(), players);
+      }
+      Entity entity = requireNonNull(entitiesBySlot.get(slot));
+      int previousMoveNumber = entity.coordinates[HEADING];
+      SpatialUpdate.applyDifferences(input, (int) header, entity.coordinates);
+      if ((header & SpatialUpdate.PROPERTIES) != 0) {
+        input.skipBytes(input.readLength());
+      }
+      if (equals(entity.player)) {
+        reportMoves(receivedOwnMoveNumber, entity.coordinates[HEADING], true, nowNanos, listener);
+        receivedOwnMoveNumber = Math.max(receivedOwnMoveNumber, entity.coordinates[HEADING]);
+      } else if (timesOthers && entity.player != null && !isAdded) {
+        entity.player.reportMoves(
+            previousMoveNumber, entity.coordinates[HEADING], false, nowNanos, listener);
+      }
+    }
+  }
+
+  private void addEntity(int slot, String entityId, List<ZonePlayer> players) {
+    while (entitiesBySlot.size() <= slot) {
+      entitiesBySlot.add(null);
+    }
+    entitiesBySlot.set(
+        slot,
+        new Entity(
+            entityId,
+            entityId.startsWith(ID_PREFIX)
+                ? players.get(Integer.parseInt(entityId.substring(ID_PREFIX.length())))
+                : null));
+  }
+
+  /** A move that a later one has replaced counts until that one arrives. */
+  private void reportMoves(
+      int previousNumber, int number, boolean isOwn, long nowNanos, MoveListener listener) {
+    for (int move = previousNumber + 1; move <= number; move++) {
+      listener.onMoveReceived(
+          isOwn, nowNanos - moveTimesNanos.getAcquire(move % REMEMBERED_MOVE_COUNT));
+    }
+  }
+}

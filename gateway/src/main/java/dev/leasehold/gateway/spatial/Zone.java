@@ -1,0 +1,290 @@
+package dev.leasehold.gateway.spatial;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.leasehold.protocol.codec.ByteReader;
+import dev.leasehold.protocol.object.ObjectReply;
+import dev.leasehold.protocol.object.SpatialUpdate;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A gateway thread's copy of one object's entities. It exists while the zone has observers, or is a
+ * neighbor of one that has.
+ */
+public final class Zone {
+  private static final long NANOS_PER_MILLI = 1_000_000;
+
+  /** How long observers wait for the neighbors' updates of the same frame. */
+  private static final long MAX_GATHER_NANOS = 20 * NANOS_PER_MILLI;
+
+  /** How long the first value waits for the neighbors' snapshots. */
+  private static final long MAX_START_NANOS = 500 * NANOS_PER_MILLI;
+
+  private static final long RETRY_DELAY_NANOS = 1_000 * NANOS_PER_MILLI;
+
+  /** A removed entity stays for this long and two frames, in which a neighbor can publish it. */
+  private static final long LINGER_NANOS = 50 * NANOS_PER_MILLI;
+
+  final String id;
+  private final Space space;
+  private final Set<Observer> observers = new LinkedHashSet<>();
+
+  /** The zones with observers that have this one as a neighbor. */
+  private final Set<Zone> dependents = new LinkedHashSet<>();
+
+  /** This zone, and its neighbors while it has observers. */
+  private List<Zone> neighborhood = List.of(this);
+
+  /** In the order of the worker's list. */
+  private List<Entity> entities = new ArrayList<>();
+
+  private Grid grid = new Grid(1);
+
+  /** The latest one, without its changes. Null before the first, and after a failure. */
+  private @Nullable SpatialUpdate header;
+
+  private @Nullable Runnable closeFeed;
+  private boolean hasFailed;
+  private boolean isClosed;
+  private long linkedNanos;
+  private @Nullable Long flushDueNanos;
+
+  /** That of the observer that is being updated, if that may see this zone. */
+  long passNumber;
+
+  Zone(String id, Space space) {
+    this.id = id;
+    this.space = space;
+  }
+
+  public void applyUpdate(SpatialUpdate update, boolean isSnapshot) {
+    SpatialUpdate previous = header;
+    header =
+        new SpatialUpdate(
+            update.frameMillis(),
+            update.frameIntervalMillis(),
+            update.radius(),
+            update.access(),
+            update.neighborIds(),
+            new byte[0]);
+    hasFailed = false;
+    List<Entity> removed = new ArrayList<>(0);
+    if (isSnapshot) {
+      // The new records continue the same identities, so observers see only the differences.
+      List<Entity> replaced = entities;
+      entities = new ArrayList<>();
+      grid = new Grid(getRadius());
+      applyChanges(new ByteReader(update.changes()), removed);
+      for (Entity entity : replaced) {
+        if (entity.identity.records.getLast().zone.equals(this)
+            && !entity.identity.records.getLast().equals(entity)) {
+          space.deleteEntity(entity);
+        } else {
+          // It may have crossed a border just before this zone moved to another worker.
+          entity.isRemoved = true;
+          entity.cell = null;
+          grid.updateEntity(entity);
+          removed.add(entity);
+        }
+      }
+    } else {
+      applyChanges(new ByteReader(update.changes()), removed);
+    }
+    if (update.neighborIds().isEmpty()) {
+      removed.forEach(this::deleteEntity);
+    } else if (!removed.isEmpty()) {
+      space.updates.loop.schedule(
+          LINGER_NANOS + 2L * update.frameIntervalMillis() * NANOS_PER_MILLI,
+          () -> {
+            removed.forEach(this::deleteEntity);
+            // The next frame usually comes first.
+            listAffectedZones().forEach(Zone::scheduleLateFlush);
+          });
+    }
+    if (previous == null || !previous.neighborIds().equals(update.neighborIds())) {
+      linkNeighbors();
+    }
+    listAffectedZones()
+        .forEach(
+            zone ->
+                zone.scheduleFlush(zone.awaitsFrame(update.frameMillis()) ? MAX_GATHER_NANOS : 0));
+  }
+
+  /**
+   * Ends the observers of this zone. To those of its neighbors it is empty until a retry succeeds.
+   */
+  public void reportFailure(ObjectReply.Failure failure) {
+    closeFeed = null;
+    header = null;
+    hasFailed = true;
+    entities.forEach(this::deleteEntity);
+    entities = new ArrayList<>();
+    List.copyOf(observers).forEach(observer -> observer.fail(failure));
+    dependents.forEach(zone -> zone.scheduleFlush(0));
+    if (!isClosed) {
+      space.updates.loop.schedule(RETRY_DELAY_NANOS, this::openFeed);
+    }
+  }
+
+  void addObserver(Observer observer) {
+    observers.add(observer);
+    if (observers.size() == 1) {
+      linkNeighbors();
+    }
+    space.updates.loop.execute(this::openFeed);
+  }
+
+  void removeObserver(Observer observer) {
+    observers.remove(observer);
+    if (observers.isEmpty()) {
+      linkNeighbors();
+      closeIfUnused();
+    }
+  }
+
+  List<Zone> getNeighborhood() {
+    return neighborhood;
+  }
+
+  /** Returns null until the zone's entities are known. */
+  @Nullable SpatialUpdate getHeader() {
+    return header;
+  }
+
+  /** Returns the radius in the unit of {@link Entity#coordinates}. Requires a header. */
+  long getRadius() {
+    return Math.max(1, Math.round(requireNonNull(header).radius() * SpatialUpdate.SCALE));
+  }
+
+  /** Requires a header. During a deployment, {@code radius} may exceed this zone's own. */
+  void findEntities(int[] center, long radius, Grid.Visitor visitor) {
+    grid.findEntities(center, Math.min(radius, getRadius()), visitor);
+  }
+
+  /**
+   * Returns whether a first value would lack the entities of a neighbor that is about to answer.
+   */
+  boolean awaitsNeighbors() {
+    return space.updates.loop.getNanoTime() - linkedNanos < MAX_START_NANOS
+        && neighborhood.stream().anyMatch(zone -> zone.header == null && !zone.hasFailed);
+  }
+
+  /** Updates the observers even if no further frame changes anything. */
+  void scheduleLateFlush() {
+    if (header != null) {
+      scheduleFlush(header.frameIntervalMillis() * NANOS_PER_MILLI + MAX_GATHER_NANOS);
+    }
+  }
+
+  private void applyChanges(ByteReader input, List<Entity> removed) {
+    int index = 0;
+    while (input.hasRemaining()) {
+      long operation = input.readLong();
+      int flags = (int) operation & ((1 << SpatialUpdate.FLAG_BITS) - 1);
+      index += (int) (operation >>> SpatialUpdate.FLAG_BITS);
+      if ((flags & SpatialUpdate.ADDED) != 0) {
+        entities.add(space.createEntity(input.readString(), this));
+      }
+      Entity entity = entities.get(index++);
+      if ((flags & SpatialUpdate.REMOVED) != 0) {
+        entity.isRemoved = true;
+        removed.add(entity);
+        continue;
+      }
+      SpatialUpdate.applyDifferences(input, flags, entity.coordinates);
+      if ((flags & SpatialUpdate.PROPERTIES) != 0) {
+        entity.properties = input.readBytes();
+      }
+      grid.updateEntity(entity);
+    }
+    if (!removed.isEmpty()) {
+      entities.removeIf(entity -> entity.isRemoved);
+    }
+  }
+
+  private void deleteEntity(Entity entity) {
+    grid.removeEntity(entity);
+    space.deleteEntity(entity);
+  }
+
+  private List<Zone> listAffectedZones() {
+    List<Zone> zones = new ArrayList<>(dependents);
+    zones.add(this);
+    return zones;
+  }
+
+  /** Returns whether a zone in sight that reported the previous frame has not reported this one. */
+  private boolean awaitsFrame(long frameMillis) {
+    for (Zone zone : neighborhood) {
+      if (zone.header != null
+          && zone.header.frameMillis() + zone.header.frameIntervalMillis() == frameMillis) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void scheduleFlush(long delayNanos) {
+    long dueNanos = space.updates.loop.getNanoTime() + delayNanos;
+    if (observers.isEmpty() || (flushDueNanos != null && flushDueNanos - dueNanos <= 0)) {
+      return;
+    }
+    flushDueNanos = dueNanos;
+    space.updates.loop.schedule(
+        delayNanos,
+        () -> {
+          if (flushDueNanos != null && flushDueNanos == dueNanos) {
+            flushDueNanos = null;
+            observers.forEach(space.updates::addObserver);
+          }
+        });
+  }
+
+  private void linkNeighbors() {
+    List<Zone> previous = neighborhood;
+    neighborhood = new ArrayList<>(List.of(this));
+    linkedNanos = space.updates.loop.getNanoTime();
+    if (header != null && !observers.isEmpty()) {
+      for (String neighborId : header.neighborIds()) {
+        if (!neighborId.equals(id)) {
+          Zone neighbor = space.getZone(neighborId);
+          neighbor.dependents.add(this);
+          neighborhood.add(neighbor);
+          if (!neighbor.hasFailed) {
+            space.updates.loop.execute(neighbor::openFeed);
+          }
+        }
+      }
+    }
+    for (Zone zone : previous) {
+      if (!neighborhood.contains(zone)) {
+        zone.dependents.remove(this);
+        zone.closeIfUnused();
+      }
+    }
+  }
+
+  /** Runs as a task, because the feed may fail at once. */
+  private void openFeed() {
+    if (closeFeed == null && !isClosed) {
+      hasFailed = false;
+      Runnable close = space.feeds.openFeed(id, this);
+      closeFeed = hasFailed ? null : close;
+    }
+  }
+
+  private void closeIfUnused() {
+    if (observers.isEmpty() && dependents.isEmpty() && !isClosed) {
+      isClosed = true;
+      space.removeZone(this);
+      entities.forEach(space::deleteEntity);
+      if (closeFeed != null) {
+        closeFeed.run();
+      }
+    }
+  }
+}

@@ -1,0 +1,3 @@
+# Volatile state
+
+Version: 0.5.0.

@@ -1,0 +1,97 @@
+package dev.leasehold.transport;
+
+import dev.leasehold.protocol.codec.ByteReader;
+import dev.leasehold.protocol.codec.ByteWriter;
+import dev.leasehold.protocol.object.DirectMessage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Either end of a connection between a gateway thread and an executor. The messages of one loop
+ * iteration share a frame. All methods and callbacks run on the connection's loop.
+ */
+public final class DirectLink implements Connection.Listener {
+  private static final int MAX_FRAME_BYTES = 256 << 10;
+
+  /** Receives a link's input. */
+  public interface Handler {
+    void onMessage(DirectMessage message);
+
+    /** Called once, also after {@link #close} and after a failed connect. */
+    void onClosed();
+  }
+
+  private final EventLoop loop;
+  private final Handler handler;
+  private final Runnable flushTask = this::flush;
+  private ByteWriter output = new ByteWriter();
+  private @Nullable Connection connection;
+  private boolean isClosed;
+
+  public DirectLink(EventLoop loop, Handler handler) {
+    this.loop = loop;
+    this.handler = handler;
+  }
+
+  /** Queues {@code message}, also before the connection is open. */
+  public void send(DirectMessage message) {
+    if (isClosed) {
+      return;
+    } else if (output.size() == 0) {
+      loop.execute(flushTask);
+    }
+    DirectMessage.CODEC.write(output, message);
+    if (output.size() >= MAX_FRAME_BYTES) {
+      flush();
+    }
+  }
+
+  public boolean isOpen() {
+    return connection != null && !isClosed;
+  }
+
+  public long getUnsentBytes() {
+    return output.size() + (connection == null ? 0 : connection.getUnsentBytes());
+  }
+
+  /** Drops the messages that have not been sent or handled yet. */
+  public void close() {
+    isClosed = true;
+    if (connection != null) {
+      connection.close();
+    }
+  }
+
+  @Override
+  public void onOpened(Connection opened) {
+    connection = opened;
+    if (isClosed) {
+      opened.close();
+    } else {
+      flush();
+    }
+  }
+
+  @Override
+  public void onFrame(byte[] frame) {
+    ByteReader input = new ByteReader(frame);
+    while (input.hasRemaining() && !isClosed) {
+      handler.onMessage(DirectMessage.CODEC.read(input));
+    }
+  }
+
+  @Override
+  public void onClosed() {
+    isClosed = true;
+    handler.onClosed();
+  }
+
+  private void flush() {
+    if (connection != null && output.size() > 0) {
+      connection.send(output.toByteArray());
+      output.truncate(0);
+      if (output.getBuffer().length > MAX_FRAME_BYTES / 4) {
+        output = new ByteWriter();
+      }
+    }
+  }
+}
