@@ -368,7 +368,7 @@ final class ShardController {
         .thenRun(
             () -> {
               if (getPlan().step() == null) {
-                LOGGER.info("Finished {}", requireNonNull(runner).getActivity());
+                requireNonNull(runner);
                 endedSuspension = runner.findStableMap();
                 maxPauseMillis = Math.max(maxPauseMillis, runner.getMaxPauseMillis());
                 runner = null;

@@ -102,6 +102,14 @@ final class StepRunner {
     return maxPauseMillis;
   }
 
+  private static String describeStage(ShardResponse.MoveStage stage) {
+    return switch (stage) {
+      case COPYING -> "copying";
+      case HANDING_OVER -> "handing over";
+      case ENDING, ENDED -> "deleting the source's rows";
+    };
+  }
+
   String getActivity() {
     return activity;
   }
@@ -180,8 +188,7 @@ final class StepRunner {
           Optional.of(new Outcome(status.shardMap(), isComplete || isAborting ? null : failure)));
     }
     activity =
-        "%s (%d rows copied, longest pause %d ms)"
-            .formatted(describeStep(step), status.copiedRowCount(), status.maxPauseMillis());
+        "%s: %s, %d rows sent".formatted(describeStep(step), describeStage(status.stage()), status.copiedRowCount());
     return status.stage() == ShardResponse.MoveStage.ENDING
         ? CompletableFuture.completedFuture(Optional.empty())
         : takeTurns(move).thenApply(_ -> Optional.empty());
