@@ -22,14 +22,14 @@ final class ShardMapLocks {
   /** Holders renew once a second. */
   static final long RENEWAL_GRACE_NANOS = 2_500_000_000L;
 
-  /** A change that is still due after this long waits for a long operation, such as an import. */
+  /** An operation that has held its lock this long, such as an import, may hold it much longer. */
   static final long MAX_YIELD_NANOS = 2_000_000_000L;
 
   private static final long MAX_DURATION_MILLIS = 60_000;
 
-  private record Lock(ControlRequest.LockShardMap request, long expiryNanos) {}
+  private record Lock(ControlRequest.LockShardMap request, long startNanos, long expiryNanos) {}
 
-  private record Waiter(Lock lock, long startNanos, Runnable onGranted) {}
+  private record Waiter(Lock lock, Runnable onGranted) {}
 
   private final LongSupplier nanoClock;
   private final long startNanos;
@@ -48,17 +48,16 @@ final class ShardMapLocks {
     refusalNanos = startNanos - MAX_YIELD_NANOS;
   }
 
-  /** A repeated request replaces the one that waits, and keeps its turn. */
+  /** A repeated request renews the lock, or replaces the one that waits. */
   void requestLock(ControlRequest.LockShardMap request, Runnable onGranted) {
     long nowNanos = nanoClock.getAsLong();
-    Waiter earlier = waiters.get(request.lockId());
+    Lock held = locks.get(request.lockId());
     long durationNanos =
         TimeUnit.MILLISECONDS.toNanos(Math.min(request.durationMillis(), MAX_DURATION_MILLIS));
     waiters.put(
         request.lockId(),
         new Waiter(
-            new Lock(request, nowNanos + durationNanos),
-            earlier == null ? nowNanos : earlier.startNanos(),
+            new Lock(request, held == null ? nowNanos : held.startNanos(), nowNanos + durationNanos),
             onGranted));
     grantLocks();
   }
@@ -124,13 +123,13 @@ final class ShardMapLocks {
     long nowNanos = nanoClock.getAsLong();
     locks.values().removeIf(lock -> nowNanos - lock.expiryNanos() >= 0);
     waiters.values().removeIf(waiter -> nowNanos - waiter.lock().expiryNanos() >= 0);
-    boolean isChangeDue = nowNanos - refusalNanos < MAX_YIELD_NANOS;
+    // Yielding would not let the change begin, and the long operation may itself be the one that waits.
+    boolean isChangeNext = nowNanos - refusalNanos < MAX_YIELD_NANOS
+        && locks.values().stream().noneMatch(lock -> lock.request().mode() != ControlRequest.LockMode.KEEP_SHARDS && nowNanos - lock.startNanos() >= MAX_YIELD_NANOS);
     for (Waiter waiter : List.copyOf(waiters.values())) {
       ControlRequest.LockShardMap request = waiter.lock().request();
       boolean mustYield =
-          isChangeDue
-              && !locks.containsKey(request.lockId())
-              && nowNanos - waiter.startNanos() < MAX_YIELD_NANOS;
+          isChangeNext && !locks.containsKey(request.lockId());
       boolean isGranted =
           switch (request.mode()) {
             case KEEP_SHARDS -> true;

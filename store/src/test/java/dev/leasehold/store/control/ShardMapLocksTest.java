@@ -74,6 +74,19 @@ class ShardMapLocksTest {
     assertThat(grantedIds).containsExactly(1L, 2L);
   }
 
+  @Test
+  void delaysNoFurtherReadOfLongOperation() {
+    nowNanos += ShardMapLocks.RENEWAL_GRACE_NANOS;
+    requestLock(1, LockMode.SUSPEND_MOVES);
+    nowNanos += ShardMapLocks.MAX_YIELD_NANOS;
+    requestLock(1, LockMode.SUSPEND_MOVES);
+    locks.tryBeginChange(MOVE);
+
+    requestLock(2, LockMode.SUSPEND_MOVES);
+
+    assertThat(grantedIds).containsExactly(1L, 1L, 2L);
+  }
+
   private void requestLock(long lockId, LockMode mode) {
     locks.requestLock(
         new ControlRequest.LockShardMap(lockId, "holder " + lockId, 6000, mode),
