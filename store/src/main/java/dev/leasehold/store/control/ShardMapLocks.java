@@ -57,7 +57,8 @@ final class ShardMapLocks {
     waiters.put(
         request.lockId(),
         new Waiter(
-            new Lock(request, held == null ? nowNanos : held.startNanos(), nowNanos + durationNanos),
+            new Lock(
+                request, held == null ? nowNanos : held.startNanos(), nowNanos + durationNanos),
             onGranted));
     grantLocks();
   }
@@ -123,13 +124,18 @@ final class ShardMapLocks {
     long nowNanos = nanoClock.getAsLong();
     locks.values().removeIf(lock -> nowNanos - lock.expiryNanos() >= 0);
     waiters.values().removeIf(waiter -> nowNanos - waiter.lock().expiryNanos() >= 0);
-    // Yielding would not let the change begin, and the long operation may itself be the one that waits.
-    boolean isChangeNext = nowNanos - refusalNanos < MAX_YIELD_NANOS
-        && locks.values().stream().noneMatch(lock -> lock.request().mode() != ControlRequest.LockMode.KEEP_SHARDS && nowNanos - lock.startNanos() >= MAX_YIELD_NANOS);
+    // Yielding would not let the change begin, and the long operation may itself be the one that
+    // waits.
+    boolean isChangeNext =
+        nowNanos - refusalNanos < MAX_YIELD_NANOS
+            && locks.values().stream()
+                .noneMatch(
+                    lock ->
+                        lock.request().mode() != ControlRequest.LockMode.KEEP_SHARDS
+                            && nowNanos - lock.startNanos() >= MAX_YIELD_NANOS);
     for (Waiter waiter : List.copyOf(waiters.values())) {
       ControlRequest.LockShardMap request = waiter.lock().request();
-      boolean mustYield =
-          isChangeNext && !locks.containsKey(request.lockId());
+      boolean mustYield = isChangeNext && !locks.containsKey(request.lockId());
       boolean isGranted =
           switch (request.mode()) {
             case KEEP_SHARDS -> true;

@@ -188,7 +188,8 @@ final class StepRunner {
           Optional.of(new Outcome(status.shardMap(), isComplete || isAborting ? null : failure)));
     }
     activity =
-        "%s: %s, %d rows sent".formatted(describeStep(step), describeStage(status.stage()), status.copiedRowCount());
+        "%s: %s, %d rows sent"
+            .formatted(describeStep(step), describeStage(status.stage()), status.copiedRowCount());
     return status.stage() == ShardResponse.MoveStage.ENDING
         ? CompletableFuture.completedFuture(Optional.empty())
         : takeTurns(move).thenApply(_ -> Optional.empty());

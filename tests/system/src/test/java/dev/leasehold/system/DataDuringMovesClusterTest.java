@@ -1,5 +1,7 @@
 package dev.leasehold.system;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.leasehold.admin.client.AdminClient;
 import dev.leasehold.admin.cluster.ClusterSize;
 import dev.leasehold.admin.cluster.LocalCluster;
@@ -15,7 +17,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Imports, exports, backups and a recovery, each while ranges move. */
 class DataDuringMovesClusterTest {
@@ -53,8 +54,11 @@ class DataDuringMovesClusterTest {
 
     cluster.close();
     Path restored = directory.resolve("restored");
-    CommandResult.execute("restore", directory.resolve("backup"), "--data-dir", restored).requireSuccess();
-    CommandResult startup = CommandResult.execute("cluster", "up", "--data-dir", restored, "--workers=1", "--stores=1", "--port=0");
+    CommandResult.execute("restore", directory.resolve("backup"), "--data-dir", restored)
+        .requireSuccess();
+    CommandResult startup =
+        CommandResult.execute(
+            "cluster", "up", "--data-dir", restored, "--workers=1", "--stores=1", "--port=0");
     cluster = LocalCluster.open(restored);
     startup.requireSuccess();
     assertThat(exportWorld("restored")).hasSameBinaryContentAs(expected);
@@ -71,7 +75,9 @@ class DataDuringMovesClusterTest {
     DurableFiles.deleteRecursively(cluster.getDataDirectory("store-2"));
     DurableFiles.deleteRecursively(cluster.getDataDirectory("store-3"));
 
-    CommandResult.execute("node", "recover", cluster.getDataDirectory("store-1"), "--accept-data-loss").requireSuccess();
+    CommandResult.execute(
+            "node", "recover", cluster.getDataDirectory("store-1"), "--accept-data-loss")
+        .requireSuccess();
     cluster.startMissingNodes();
     cluster.waitUntilReady();
 
@@ -91,7 +97,10 @@ class DataDuringMovesClusterTest {
     return Files.write(
         directory.resolve(prefix + ".jsonl"),
         IntStream.range(0, OBJECT_COUNT)
-            .mapToObj(index -> "{\"id\":\"account/%s-%d\",\"state\":{\"index\":%d},\"balances\":{\"gold\":1}}".formatted(prefix, index, index))
+            .mapToObj(
+                index ->
+                    "{\"id\":\"account/%s-%d\",\"state\":{\"index\":%d},\"balances\":{\"gold\":1}}"
+                        .formatted(prefix, index, index))
             .toList());
   }
 
@@ -102,6 +111,9 @@ class DataDuringMovesClusterTest {
   }
 
   private String runCommand(Object... arguments) {
-    return CommandResult.execute(Stream.concat(Stream.of(arguments), Stream.of("--data-dir=" + cluster.getDirectory())).toArray()).requireSuccess();
+    return CommandResult.execute(
+            Stream.concat(Stream.of(arguments), Stream.of("--data-dir=" + cluster.getDirectory()))
+                .toArray())
+        .requireSuccess();
   }
 }
