@@ -193,7 +193,7 @@ public sealed interface WorkerMessage extends Message {
 
   /** Leader to executor: a large failover needs the capacity that ticks and timers would take. */
   @Tag(255)
-  record YieldTicks() implements WorkerMessage {}
+  record YieldTicks(long durationNanos) implements WorkerMessage {}
 
   /** Leader to executor: discard the activation if it has this epoch. */
   @Tag(19)

@@ -161,6 +161,9 @@ public final class NettyNetwork implements Network {
     attempt.addListener(
         _ -> {
           if (attempt.isSuccess()) {
+            if (serviceId == LEASE_SERVICE_ID || serviceId == ClockedNetwork.SERVICE_ID) {
+              CloseOrder.closeFirstAtExit(attempt.channel());
+            }
             attempt
                 .channel()
                 .writeAndFlush(

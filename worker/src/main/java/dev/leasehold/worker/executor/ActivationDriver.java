@@ -116,7 +116,12 @@ final class ActivationDriver implements Scheduler.Tasks {
   @Override
   public void runScheduledWork(Activation activation) {
     // The inputs that have waited for a load do not wait again, behind those of other objects.
-    visitActivation(activation, !activation.isLoaded() && activation.mailbox.hasRunnableInput());
+    boolean isForInputs = !activation.isLoaded() && activation.mailbox.hasRunnableInput();
+    visitActivation(activation, isForInputs);
+    if (isForInputs && activation.isTicking() && !CrashLoopDetector.isProbing(activation)) {
+      // Nor does a missed tick wait for credit, which a failover withholds.
+      visitActivation(activation, false);
+    }
   }
 
   @Override

@@ -28,6 +28,8 @@ final class TickCredit {
   private int uncommittedCount;
   private double window = IDLE_WINDOW;
   private boolean wasExhausted;
+  private long restartNanos;
+  private long holdNanos;
 
   /** The current round ends once this many more batches are committed; 0 between rounds. */
   private int roundBatchCount;
@@ -38,9 +40,14 @@ final class TickCredit {
     return uncommittedCount >= window;
   }
 
-  /** Leaves the next commits to a failover's work. The window grows back in about 20 of them. */
-  void restartWindow() {
+  /**
+   * Leaves the capacity to a failover's work for {@code durationNanos}. The window then grows back
+   * in about 20 commits.
+   */
+  void restartWindow(long nowNanos, long durationNanos) {
     window = MIN_WINDOW;
+    restartNanos = nowNanos;
+    holdNanos = durationNanos;
   }
 
   void addRecord(TurnInput input) {
@@ -72,6 +79,9 @@ final class TickCredit {
       window = window * GROWTH_FACTOR + 1;
     } else {
       window *= UNUSED_FACTOR;
+    }
+    if (holdNanos > 0 && nowNanos - restartNanos < holdNanos) {
+      window = MIN_WINDOW;
     }
     wasExhausted = isExhausted();
   }

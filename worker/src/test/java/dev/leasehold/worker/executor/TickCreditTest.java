@@ -46,6 +46,16 @@ class TickCreditTest {
   }
 
   @Test
+  void restartedWindowStaysSmallForItsDurationAndThenGrows() {
+    runRounds(2_000, 2_000, /* isCongested= */ false);
+
+    credit.restartWindow(nowNanos, 200 * commitNanos);
+
+    assertThat(runRounds(199, 2_000, /* isCongested= */ false)).isBetween(1, 10);
+    assertThat(runRounds(100, 2_000, /* isCongested= */ false)).isEqualTo(2_000);
+  }
+
+  @Test
   void commitsThatTheTicksSlowDownCountAsCongestion() {
     runRounds(2_000, 2_000, /* isCongested= */ false);
     nanosPerTick = 2_500_000;

@@ -30,6 +30,10 @@ final class Failovers {
   /** From an expiry until the successors have run the waiting inputs. */
   private static final long RECOVERY_NANOS = 1_000_000_000L;
 
+  // Ticks yield for this long after the suspicion, and again after the expiry.
+  private static final long YIELD_NANOS_PER_OBJECT = 15_000;
+  private static final long MAX_YIELD_NANOS = 200_000_000;
+
   private final LeaderTerm term;
   private final ShardState state;
   private final Proposer proposer;
@@ -111,7 +115,8 @@ final class Failovers {
   /** Ticks can wait, and the calls to {@code objectCount} failed objects cannot. */
   private void yieldTicks(int objectCount) {
     if (objectCount >= OBJECTS_PER_STEP) {
-      attached.listSessions().forEach(session -> session.send(new WorkerMessage.YieldTicks()));
+      var message = new WorkerMessage.YieldTicks(Math.min(objectCount * YIELD_NANOS_PER_OBJECT, MAX_YIELD_NANOS));
+      attached.listSessions().forEach(session -> session.send(message));
     }
   }
 

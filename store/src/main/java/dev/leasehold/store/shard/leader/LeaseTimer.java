@@ -111,7 +111,7 @@ final class LeaseTimer {
     } else if (unconfirmedCount == 0 && !isAwaitingSocketThread) {
       silenceNanos += elapsedNanos;
       ClientLink latestLink = link;
-      if (latestLink != null && isLate()) {
+      if (latestLink != null && !latestLink.isClosed() && isLate()) {
         // A renewal may be waiting in a socket whose thread is stalled.
         isAwaitingSocketThread = true;
         latestLink.executeAfterReads(() -> isAwaitingSocketThread = false);
