@@ -115,7 +115,9 @@ final class Failovers {
   /** Ticks can wait, and the calls to {@code objectCount} failed objects cannot. */
   private void yieldTicks(int objectCount) {
     if (objectCount >= OBJECTS_PER_STEP) {
-      var message = new WorkerMessage.YieldTicks(Math.min(objectCount * YIELD_NANOS_PER_OBJECT, MAX_YIELD_NANOS));
+      var message =
+          new WorkerMessage.YieldTicks(
+              Math.min(objectCount * YIELD_NANOS_PER_OBJECT, MAX_YIELD_NANOS));
       attached.listSessions().forEach(session -> session.send(message));
     }
   }
@@ -196,7 +198,9 @@ final class Failovers {
       List<StoredObject> others = new ArrayList<>();
       // An idle object was used recently, so it may well have a call by the expiry.
       List<StoredObject> idle = new ArrayList<>();
-      for (StoredObject object : suspect.objects) {
+      for (int index = 0; index < suspect.objects.size(); index++) {
+        queues.prefetchOwned(suspect.objects, index);
+        StoredObject object = suspect.objects.get(index);
         if (!hasWork(object)) {
           idle.add(object);
         } else if (selector.needsIdleExecutor(object)) {
@@ -217,8 +221,13 @@ final class Failovers {
 
     private void chooseSuccessors() {
       Map<WorkerSession, List<StoredObject>> groups = new LinkedHashMap<>();
-      for (int count = 0; count < OBJECTS_PER_STEP && !remaining.isEmpty(); count++) {
-        StoredObject object = remaining.removeFirst();
+      List<StoredObject> selected = new ArrayList<>();
+      while (selected.size() < OBJECTS_PER_STEP && !remaining.isEmpty()) {
+        selected.add(remaining.removeFirst());
+      }
+      for (int index = 0; index < selected.size(); index++) {
+        queues.prefetchOwned(selected, index);
+        StoredObject object = selected.get(index);
         WorkerSession session = isOwned(object) ? chooseSuccessor(object) : null;
         if (session != null) {
           groups.computeIfAbsent(session, _ -> new ArrayList<>()).add(object);
@@ -278,11 +287,16 @@ final class Failovers {
       yieldTicks(transferCount);
       transfers.forEach(
           (session, objects) -> {
-            objects.removeIf(
-                object ->
-                    !session.registration.equals(object.getOwner())
-                        || session.equals(queues.findSession(object)));
-            placement.sendGrants(session, objects);
+            List<StoredObject> transferred = new ArrayList<>(objects.size());
+            for (int index = 0; index < objects.size(); index++) {
+              queues.prefetchOwned(objects, index);
+              StoredObject object = objects.get(index);
+              if (session.registration.equals(object.getOwner())
+                  && !session.equals(queues.findSession(object))) {
+                transferred.add(object);
+              }
+            }
+            placement.sendGrants(session, transferred);
             term.markFailoverStep(FailoverStep.GRANT_SENT);
           });
     }

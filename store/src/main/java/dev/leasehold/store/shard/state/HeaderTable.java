@@ -117,6 +117,11 @@ public final class HeaderTable {
     return getVersion(handle) + getModifiedGeneration(handle);
   }
 
+  /** Loads the cold row. The result has no meaning. */
+  public long prefetchColdRow(int handle) {
+    return getEventCount(handle) + getCold(handle, FAILURE_COUNT) + getLogStartVersion(handle);
+  }
+
   public long getVersion(int handle) {
     return getHot(handle, VERSION);
   }
