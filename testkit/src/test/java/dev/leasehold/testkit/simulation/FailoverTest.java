@@ -348,6 +348,28 @@ class FailoverTest {
         .allMatch(object -> object.header().failureCount() == 0);
   }
 
+  /** The lease has run out when the connections close, and no log can be read to return credit. */
+  @Test
+  void passesAllObjectsAtOnceAfterALateSuspicion() {
+    createObjects(16_000, 10);
+    assertThat(listObjects(VICTIM)).hasSizeGreaterThan(3_500);
+    cluster.pauseNode(VICTIM);
+    cluster.runFor(Duration.ofMillis(300));
+    cluster.network.block(
+        cluster.storeNames.stream()
+            .filter(name -> !name.equals(findLeaderName()))
+            .flatMap(
+                name -> cluster.workers.keySet().stream().map(peer -> new Direction(name, peer)))
+            .toList());
+
+    cluster.killNode(VICTIM);
+    cluster.runFor(Duration.ofMillis(20));
+
+    var status = (ShardResponse.Status) cluster.sendRequest(0, new ShardRequest.GetStatus());
+    assertThat(status.expiredRegistrationCount()).isOne();
+    assertThat(status.unownedObjectCount()).isZero();
+  }
+
   private List<String> stopTicks(List<String> objectIds) {
     objectIds.forEach(objectId -> awaitResult(cluster.submitCall(objectId, "stop", "{}")));
     return objectIds;

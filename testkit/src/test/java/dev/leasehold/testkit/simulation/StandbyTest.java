@@ -104,6 +104,31 @@ class StandbyTest {
   }
 
   @Test
+  void waitsAfterASecondStandbyHasDied() {
+    startCluster(1, STATE_BYTES, 10);
+    assertEveryWriteRanOnce();
+    for (int count = 0; count < 2; count++) {
+      cluster.runFor(PREPARATION_TIME);
+      cluster.killNode(findStandbys().getFirst());
+    }
+
+    cluster.runFor(Duration.ofSeconds(25));
+    assertThat(findStandbys()).isEmpty();
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(findStandbys()).hasSize(1);
+  }
+
+  @Test
+  void keepsNoCopyThatWouldTakeAQuarterOfTheHeap() {
+    startCluster(1, 9_000_000, 10);
+    cluster.runFor(PREPARATION_TIME);
+    assertThat(findStandbys()).isEmpty();
+
+    assertThat(measureFailoverBytes()).isGreaterThan(9_000_000);
+    assertEveryWriteRanOnce();
+  }
+
+  @Test
   void keepsNoCopyOfASmallObject() {
     startCluster(1, 200_000, 10);
     cluster.runFor(PREPARATION_TIME);

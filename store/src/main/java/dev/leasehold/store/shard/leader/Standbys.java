@@ -28,12 +28,16 @@ final class Standbys {
   /** An object that is active only briefly gets no standby. */
   private static final long START_DELAY_NANOS = 3_000_000_000L;
 
-  // After a decline, which doubles the delay.
+  // After a decline or a repeated loss, each of which doubles the delay.
   private static final long MIN_RETRY_DELAY_NANOS = 30_000_000_000L;
   private static final long MAX_RETRY_DELAY_NANOS = 32 * MIN_RETRY_DELAY_NANOS;
 
   private static final class Standby {
     @Nullable WorkerSession session;
+
+    /** When the latest executor with a copy was lost. */
+    @Nullable Long lossNanos;
+
     long sentVersion;
     long sentNanos;
     long startNanos;
@@ -41,6 +45,26 @@ final class Standbys {
 
     Standby(long startNanos) {
       this.startNanos = startNanos;
+    }
+
+    void suspendUpdates(long nowNanos) {
+      session = null;
+      startNanos = nowNanos + retryDelayNanos;
+      retryDelayNanos = Math.min(2 * retryDelayNanos, MAX_RETRY_DELAY_NANOS);
+    }
+
+    /** A copy that ends its worker's process must not end one after another. */
+    void checkSession(long nowNanos) {
+      if (session == null || session.isAttached()) {
+        return;
+      }
+      boolean isRepeatedLoss =
+          !session.isDraining && lossNanos != null && nowNanos - lossNanos < 2 * retryDelayNanos;
+      lossNanos = nowNanos;
+      session = null;
+      if (isRepeatedLoss) {
+        suspendUpdates(nowNanos);
+      }
     }
   }
 
@@ -76,9 +100,7 @@ final class Standbys {
     for (String objectId : objectIds) {
       Standby standby = standbys.get(objects.getCached(objectId));
       if (standby != null && session.equals(standby.session)) {
-        standby.session = null;
-        standby.startNanos = term.loop.getNanoTime() + standby.retryDelayNanos;
-        standby.retryDelayNanos = Math.min(2 * standby.retryDelayNanos, MAX_RETRY_DELAY_NANOS);
+        standby.suspendUpdates(term.loop.getNanoTime());
       }
     }
   }
@@ -109,6 +131,7 @@ final class Standbys {
     Map<WorkerSession, List<StoredObject>> updates = new LinkedHashMap<>();
     standbys.forEach(
         (object, standby) -> {
+          standby.checkSession(nowNanos);
           WorkerSession session =
               nowNanos - standby.startNanos >= 0 && isStaying(object)
                   ? successors.reserveSuccessor(object)
