@@ -37,11 +37,13 @@ public sealed interface MoveStep {
   /**
    * A header, and the log from {@code logOffset} on. Offset 0 replaces the log.
    *
+   * @param groupKey the hint with which objects that call each other are placed together
    * @param logStartVersion see {@link LogPosition#startVersion}
    * @param events retained events, which end at the header's event count
    */
   record ObjectPart(
       ObjectHeader header,
+      int groupKey,
       long logStartVersion,
       long logOffset,
       List<byte[]> segments,

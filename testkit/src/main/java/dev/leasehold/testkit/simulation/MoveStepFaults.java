@@ -17,7 +17,11 @@ final class MoveStepFaults {
     KEEP_ENTRY,
     CRASH_PROPOSER,
     DEPOSE_SOURCE,
-    CRASH_SOURCE
+    CRASH_SOURCE;
+
+    boolean hitsSource() {
+      return this == DEPOSE_SOURCE || this == CRASH_SOURCE;
+    }
   }
 
   /** Returns the fault to inject when {@code shardId} proposes {@code step}, or null. */
@@ -43,8 +47,8 @@ final class MoveStepFaults {
         sourceShardId = step instanceof MoveStep.BeginMove ? shardId : sourceShardId;
         Fault fault = selector.selectFault(shardId, step);
         if (fault != null) {
-          boolean hitsSource = fault == Fault.DEPOSE_SOURCE || fault == Fault.CRASH_SOURCE;
-          SimulatedGroup group = cluster.shards.get(hitsSource ? sourceShardId : shardId);
+
+          SimulatedGroup group = cluster.shards.get(fault.hitsSource() ? sourceShardId : shardId);
           cluster.scheduler.schedule(0, () -> injectFault(group, fault));
         }
       }

@@ -73,6 +73,12 @@ final class SimulatedMoves {
             .thenCompose(_ -> removeShard(shardId));
   }
 
+  /** Moves everything to a new shard, and removes the cluster's only other one. */
+  void replaceOnlyShard() {
+    int shardId = shardMap.getShardIds().getFirst();
+    cluster.waitFor(addShard().thenCompose(_ -> removeShard(shardId)));
+  }
+
   /** Runs one move, which may fail after a part of {@code range}, and returns its last status. */
   CompletableFuture<MoveStatus> moveRange(HashRange range, int destinationId) {
     int sourceId = shardMap.getShardIdOfHash(range.firstHash());

@@ -109,6 +109,24 @@ class QueuesTest extends ScriptedClusterTestBase {
   }
 
   @Test
+  void serviceAndFeedContinueAfterARangeMove() {
+    CompletableFuture<ObjectReply> purchase = submitCall("box/1", "pay", "{}");
+    assertThat(claimEntries(FEED, "early")).isEmpty();
+    callMethod("box/2", "post", "{'first':0,'count':2}");
+    cluster.runFor(Duration.ofSeconds(1));
+    JsonNode request = claimEntries(SERVICE, "default").getFirst();
+
+    new SimulatedMoves(cluster, 1).replaceOnlyShard();
+
+    assertThat(claimEntries(SERVICE, "default")).as("the claim has moved too").isEmpty();
+    sendResponse(request, 0, "'result':'paid'");
+    assertThat(awaitOutcome(purchase)).isEqualTo("'paid'");
+    callMethod("box/2", "post", "{'first':2}");
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(listNumbers(claimEntries(FEED, "early"))).containsExactly(0, 1, 2);
+  }
+
+  @Test
   void responseOvertakesBacklogOfItsCallerAndStopsNoOtherResponse() {
     CompletableFuture<ObjectReply> congested = submitCall("box/1", "pay", "{'timeoutMs':6000}");
     cluster.runFor(Duration.ofSeconds(1));

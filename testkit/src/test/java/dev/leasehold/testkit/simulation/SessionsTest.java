@@ -61,6 +61,24 @@ class SessionsTest extends SessionTestBase {
   }
 
   @Test
+  void sessionAndSubscriptionOutlastARangeMove() {
+    callMethod("box/guild", "join", "'box/ann'");
+    SessionRegistry.Attachment attachment = attach("worker-0", "box/ann", "phone");
+    List<String> received = subscribe(Role.PLAYER, "box/ann", 0);
+    callMethod("box/guild", "say", "{'text':'before'}");
+
+    new SimulatedMoves(cluster, 1).replaceOnlyShard();
+
+    callMethod("box/guild", "say", "{'text':'after'}");
+    cluster.runFor(Duration.ofSeconds(30));
+    assertThat(received).containsExactly("start", "1 before", "2 after");
+    assertThat(getHooks("box/ann")).isEqualTo("'+0'");
+    attachment.close();
+    cluster.runFor(Duration.ofSeconds(11));
+    assertThat(getHooks("box/ann")).isEqualTo("'+0-0'");
+  }
+
+  @Test
   void endsSessionOnlyAfterGracePeriodWithoutConnection() {
     attach("worker-0", "box/ann", "phone").close();
     cluster.runFor(Duration.ofSeconds(8));

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulationTest {
   private static final SimulatedWorld WORLD = Simulation.createWorld();
@@ -50,6 +51,14 @@ class SimulationTest {
   void keepsEveryPromiseWithCells(long seed) {
     assertThat(Simulation.runSeed(seed, WORLD, Simulation.Layout.CELLS).failure())
         .as("leasehold simulate --cells --seed %d", seed)
+        .isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void keepsEveryPromiseWithMoves(long seed) {
+    assertThat(Simulation.runSeed(seed, WORLD, Simulation.Layout.MOVES).failure())
+        .as("leasehold simulate --moves --seed %d", seed)
         .isNull();
   }
 

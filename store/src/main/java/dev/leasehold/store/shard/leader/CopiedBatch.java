@@ -30,7 +30,13 @@ final class CopiedBatch {
 
   /** The destination has the log up to {@code logOffset}. */
   private record Image(
-      ObjectLogs.PartialImage log, long logOffset, long logStartVersion, List<byte[]> events) {}
+      ObjectLogs.PartialImage log,
+      int groupKey,
+      long logOffset,
+      long logStartVersion,
+      List<byte[]> events) {}
+
+  record Page(List<MoveStep.ObjectPart> objects, List<ShardResponse.StorageEntry> rows) {}
 
   private final ArrayDeque<Image> images = new ArrayDeque<>();
   private List<ShardResponse.StorageEntry> rows = new ArrayList<>();
@@ -72,7 +78,7 @@ final class CopiedBatch {
         state.readEvents(object, changed.copiedEventCount).stream()
             .map(GatewayMessage.Event::payload)
             .toList();
-    images.addLast(new Image(log, logOffset, current.startVersion(), events));
+    images.addLast(new Image(log, object.getGroupKey(), logOffset, current.startVersion(), events));
     changed.copiedLog = current;
     changed.copiedEventCount = object.getEventCount();
     copiedBytes += log.countTailBytes() + events.stream().mapToLong(event -> event.length).sum();
@@ -80,7 +86,7 @@ final class CopiedBatch {
   }
 
   /** {@code view} must be the checkpoint of the instant at which the objects were added. */
-  MoveStep.StorePage readPage(StorageView view, long moveId, long pageNumber) {
+  Page readPage(StorageView view) {
     List<MoveStep.ObjectPart> parts = new ArrayList<>();
     for (long freeBytes = PAGE_BYTES; freeBytes > 0 && !images.isEmpty(); ) {
       parts.add(readPart(view, freeBytes));
@@ -88,7 +94,7 @@ final class CopiedBatch {
           HEADER_BYTES
               + parts.getLast().segments().stream().mapToLong(segment -> segment.length).sum();
     }
-    var page = new MoveStep.StorePage(moveId, pageNumber, parts, rows);
+    Page page = new Page(parts, rows);
     rows = List.of();
     return page;
   }
@@ -109,6 +115,7 @@ final class CopiedBatch {
       return new MoveStep.ObjectPart(
           ObjectHeader.createEmpty(header.objectId(), header.epoch()),
           0,
+          0,
           logOffset,
           part.log(),
           List.of());
@@ -118,6 +125,6 @@ final class CopiedBatch {
     sentSegmentCount = 0;
     sentBytes = 0;
     return new MoveStep.ObjectPart(
-        header, image.logStartVersion(), logOffset, part.log(), image.events());
+        header, image.groupKey(), image.logStartVersion(), logOffset, part.log(), image.events());
   }
 }

@@ -15,7 +15,7 @@ import java.util.List;
 
 /**
  * Deletes the rows that a move has left on its source, or on the destination of a move that was
- * aborted. See {@link MoveState}. It has one command in flight, and a new leader starts over.
+ * aborted. See {@link MoveState}. A new leader starts over.
  */
 final class ForeignRowSweeper {
   private static final List<byte[]> FROM_KEYS =
@@ -54,21 +54,32 @@ final class ForeignRowSweeper {
           log.forceCheckpoint(
               view -> {
                 view.close();
-                term.bindToTerm(() -> sweepPage(scan, sweep)).run();
+                term.bindToTerm(
+                        new ScanPipeline(
+                                term,
+                                state.objects,
+                                scan,
+                                this::dropRows,
+                                () -> completeSweep(sweep))
+                            ::readNextPage)
+                    .run();
               });
         });
   }
 
-  private void sweepPage(RangeScan scan, long sweep) {
-    if (scan.isFinished()) {
-      isRunning = false;
-      startIfNeeded();
-      return;
-    }
-    term.readInBackground(
-        state.objects.getView(),
-        view -> prepareDeletion(scan.readPage(view), scan.isFinished() ? sweep : 0),
-        prepared -> proposer.propose(prepared, _ -> sweepPage(scan, sweep)));
+  private void dropRows(List<ShardResponse.StorageEntry> rows, Runnable callback) {
+    term.runInBackground(
+        () -> prepareDeletion(rows, 0),
+        prepared -> proposer.propose(prepared, _ -> callback.run()));
+  }
+
+  private void completeSweep(long sweep) {
+    proposer.propose(
+        prepareDeletion(List.of(), sweep),
+        _ -> {
+          isRunning = false;
+          startIfNeeded();
+        });
   }
 
   private PreparedCommand prepareDeletion(

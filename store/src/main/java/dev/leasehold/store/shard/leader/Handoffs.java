@@ -43,7 +43,9 @@ final class Handoffs extends LeaderTerm.BufferedOutput {
     OPTIMIZATION,
     /** A drain or an operator moves it, if necessary without a copy. */
     REQUEST,
-    FAILOVER
+    FAILOVER,
+    /** Its owner runs it on another shard, which is about to hand over its range. */
+    ARRIVAL
   }
 
   private static final class Handoff {
@@ -54,7 +56,7 @@ final class Handoffs extends LeaderTerm.BufferedOutput {
     final WorkerSession destination;
     final Reason reason;
 
-    /** Null in a failover, which spends no credit and waits for no report. */
+    /** Null in a failover or arrival, which spends no credit and releases nothing. */
     final @Nullable WorkerSession sourceSession;
 
     final long logBytes;
@@ -151,6 +153,18 @@ final class Handoffs extends LeaderTerm.BufferedOutput {
     destination.spendCredit(1, handoff.logBytes);
     unsentPreparations.computeIfAbsent(destination, _ -> new ArrayList<>()).add(object);
     term.requestFlush(this);
+  }
+
+  /** Has {@code destination} prepare a copy of an object that a range move has staged. */
+  void beginArrival(StoredObject object, WorkerSession destination) {
+    addHandoff(new Handoff(object, destination.registration, null, destination, Reason.ARRIVAL));
+    unsentPreparations.computeIfAbsent(destination, _ -> new ArrayList<>()).add(object);
+    term.requestFlush(this);
+  }
+
+  boolean isPreparing(StoredObject object) {
+    Handoff handoff = findHandoff(object);
+    return handoff != null && !handoff.isPrepared;
   }
 
   /** Records the successor of an object of {@code suspect}. The caller sends the preparation. */

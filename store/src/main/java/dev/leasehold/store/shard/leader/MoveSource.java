@@ -25,8 +25,19 @@ import org.slf4j.LoggerFactory;
 final class MoveSource {
   private static final Logger LOGGER = LoggerFactory.getLogger(MoveSource.class);
 
-  /** The destination's executors load this much in about a tenth of a second. */
-  private static final long MAX_SLICE_LOG_BYTES = 16 << 20;
+  /** The destination's executors load this much in about a second. */
+  private static final long MAX_SLICE_LOG_BYTES = 32 << 20;
+
+  // The number of active objects in a slice follows the previous pause. Below the minimum, a pause
+  // is nearly all commits.
+  private static final int MIN_SLICE_OBJECT_COUNT = 1_000;
+  private static final int MAX_SLICE_OBJECT_COUNT = 8_000;
+  private static final double MAX_GROWTH_FACTOR = 1.5;
+
+  /**
+   * The destination then needs another commit to grant the objects, and time to read their tails.
+   */
+  private static final long TARGET_PAUSE_NANOS = 350_000_000;
 
   /** Each failed attempt doubles this timeout and the delay of the next, and halves its slice. */
   private static final long HOLD_TIMEOUT_NANOS = 1_000_000_000L;
@@ -44,11 +55,13 @@ final class MoveSource {
   private final ShardState state;
   private final MoveStep.BeginMove move;
   private final RangeCopier copier;
+  private final MoveActivities activities;
   private final List<Runnable> suspensionCallbacks = new ArrayList<>();
   private MoveStage stage = MoveStage.COPYING;
   private @Nullable SliceHandover slice;
   private @Nullable String failure;
   private long nextHash;
+  private int sliceObjectCount = MIN_SLICE_OBJECT_COUNT;
   private int sliceCount;
   private int failureCount;
   private long maxPauseNanos;
@@ -62,6 +75,7 @@ final class MoveSource {
     state = context.state();
     copier = new RangeCopier(term, state, context.sender(), move, this::abort);
     nextHash = move.range().firstHash();
+    activities = new MoveActivities(term.loop);
   }
 
   long getMoveId() {
@@ -145,6 +159,7 @@ final class MoveSource {
       return;
     }
     if (isSuspended || !copier.hasScannedStorage()) {
+      activities.beginActivity(isSuspended ? "suspensions" : "the copy of the stored rows");
       term.schedule(POLL_INTERVAL_NANOS, this::continueMove);
       return;
     }
@@ -160,6 +175,7 @@ final class MoveSource {
         new SliceHandover(
             context,
             copier,
+            activities,
             hold,
             HOLD_TIMEOUT_NANOS << failureCount,
             reason -> completeSlice(hold.range(), reason));
@@ -169,7 +185,8 @@ final class MoveSource {
   /** The objects of one hash, such as those of a partition, are never split. */
   private HashRange selectSlice() {
     HashRange remaining = new HashRange(nextHash, move.range().endHash());
-    long remainingCount = Math.max(1, context.maxSliceObjectCount() >> failureCount);
+    long remainingCount =
+        Math.max(1, Math.min(sliceObjectCount, context.maxSliceObjectCount()) >> failureCount);
     long remainingBytes = MAX_SLICE_LOG_BYTES >> failureCount;
     long lastHash = -1;
     for (ChangedRows.ChangedObject changed : copier.changes.listObjects(remaining)) {
@@ -189,7 +206,16 @@ final class MoveSource {
   }
 
   private void completeSlice(HashRange range, @Nullable String sliceFailure) {
-    maxPauseNanos = Math.max(maxPauseNanos, requireNonNull(slice).getPauseNanos());
+    long pauseNanos = requireNonNull(slice).getPauseNanos();
+    maxPauseNanos = Math.max(maxPauseNanos, pauseNanos);
+    if (pauseNanos > 0) {
+      double factor = Math.min(MAX_GROWTH_FACTOR, (double) TARGET_PAUSE_NANOS / pauseNanos);
+      sliceObjectCount =
+          Math.clamp(
+              Math.round(sliceObjectCount * factor),
+              MIN_SLICE_OBJECT_COUNT,
+              MAX_SLICE_OBJECT_COUNT);
+    }
     slice = null;
     runSuspensionCallbacks();
     if (sliceFailure == null) {
@@ -215,23 +241,25 @@ final class MoveSource {
         .endHolds(
             MoveStep.SliceId.createEnd(move.moveId()),
             move.destinationShardId(),
-            () -> {},
+            () -> activities.beginActivity("the deletion of the moved rows"),
             this::awaitSweep);
   }
 
   private void awaitSweep() {
-    if (state.moves.needsSweep()) {
+    // A shard without a range is usually removed next.
+    if (state.moves.needsSweep() && !state.getShardMap().listRanges(term.shardId).isEmpty()) {
       term.schedule(POLL_INTERVAL_NANOS, this::awaitSweep);
       return;
     }
     LOGGER.info(
-        "Shard {} has ended the move of range {} after {} slices and {} rows, with pauses of up to {} ms: {}",
+        "Shard {} has ended the move of range {} after {} slices and {} rows, with pauses of up to {} ms: {}. It took {}",
         term.shardId,
         move.range(),
         sliceCount,
         copier.getCopiedRowCount(),
         maxPauseNanos / 1_000_000,
-        Objects.requireNonNullElse(findFailure(), "complete"));
+        Objects.requireNonNullElse(findFailure(), "complete"),
+        activities.formatTotals());
     context
         .sender()
         .sendStep(

@@ -1,12 +1,9 @@
 package dev.leasehold.store.shard.leader;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.leasehold.protocol.shard.MoveStep;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.store.group.ReplicatedLog;
-import dev.leasehold.store.group.StorageView;
 import dev.leasehold.store.shard.state.ObjectKeys;
 import dev.leasehold.store.shard.state.RangeScan;
 import dev.leasehold.store.shard.state.ShardState;
@@ -15,9 +12,7 @@ import dev.leasehold.store.shard.state.StoredObject;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the destination's copy of a moving range current, until the move ends.
@@ -25,9 +20,9 @@ import org.jspecify.annotations.Nullable;
  * <p>One scan of storage adds each object and dead letter to the {@link ChangedRows}, as each later
  * change does. They are read when it is their turn and sent in that order, so no page is older than
  * its predecessor. Saved calls never change, so those in storage have a scan and pages of their
- * own. Each of the two streams has one page in flight, which also limits the load of a move.
+ * own.
  */
-final class RangeCopier extends LeaderTerm.BufferedOutput {
+final class RangeCopier extends LeaderTerm.BufferedOutput implements PageStream.Destination {
   /** The sequencers of both shards spend 1 to 2 µs on each. */
   static final int OBJECTS_PER_BATCH = 2_048;
 
@@ -44,16 +39,17 @@ final class RangeCopier extends LeaderTerm.BufferedOutput {
   private final MoveStepSender sender;
   private final MoveStep.BeginMove move;
   private final Consumer<String> failureHandler;
-  private final RangeScan objectScan;
-  private final RangeScan callScan;
+  private final ScanPipeline objectScan;
+  private final ScanPipeline callScan;
+  private final PageStream pages;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
-  private @Nullable StorageView batchView;
-  private boolean isObjectScanIdle;
-  private boolean isSending;
+
+  /** Each lets the {@link #objectScan} continue, once the queue is short. */
+  private final ArrayDeque<Runnable> scanCallbacks = new ArrayDeque<>();
+
+  private boolean isReadingHeaders;
   private boolean isStopped;
   private int openScanCount = 2;
-  private long lastPageNumber;
-  private long storedItemCount;
   private long copiedRowCount;
   private long destinationSettingsVersion;
 
@@ -71,16 +67,28 @@ final class RangeCopier extends LeaderTerm.BufferedOutput {
     this.move = move;
     this.failureHandler = failureHandler;
     changes = new ChangedRows(state, move.range(), () -> term.requestFlush(this));
+    pages = new PageStream(term, this);
+    List<byte[]> fromKeys =
+        List.of(
+            StorageKeys.getFirstKey(StorageKeys.HEADER),
+            StorageKeys.getFirstKey(StorageKeys.DEAD_LETTER));
     objectScan =
-        new RangeScan(
-            List.of(
-                StorageKeys.getFirstKey(StorageKeys.HEADER),
-                StorageKeys.getFirstKey(StorageKeys.DEAD_LETTER)),
-            changes::isInRange,
-            OBJECTS_PER_BATCH);
+        new ScanPipeline(
+            term,
+            state.objects,
+            new RangeScan(fromKeys, changes::isInRange, OBJECTS_PER_BATCH),
+            this::queueScannedRows,
+            () -> openScanCount--);
     callScan =
-        new RangeScan(
-            List.of(StorageKeys.getFirstKey(StorageKeys.CALL)), changes::isInRange, CALLS_PER_PAGE);
+        new ScanPipeline(
+            term,
+            state.objects,
+            new RangeScan(
+                List.of(StorageKeys.getFirstKey(StorageKeys.CALL)),
+                changes::isInRange,
+                CALLS_PER_PAGE),
+            this::sendCalls,
+            () -> openScanCount--);
   }
 
   void start(ReplicatedLog log) {
@@ -89,10 +97,8 @@ final class RangeCopier extends LeaderTerm.BufferedOutput {
     log.forceCheckpoint(
         view -> {
           view.close();
-          if (!isStopped) {
-            scanObjects();
-            scanCalls();
-          }
+          objectScan.readNextPage();
+          callScan.readNextPage();
         });
   }
 
@@ -100,7 +106,9 @@ final class RangeCopier extends LeaderTerm.BufferedOutput {
     if (!isStopped) {
       isStopped = true;
       state.setChangeListener(null);
-      closeBatchView();
+      objectScan.stop();
+      callScan.stop();
+      pages.close();
     }
   }
 
@@ -126,7 +134,9 @@ final class RangeCopier extends LeaderTerm.BufferedOutput {
 
   @Override
   void flush() {
-    while (!isStopped && !waiters.isEmpty() && waiters.getFirst().itemCount() <= storedItemCount) {
+    while (!isStopped
+        && !waiters.isEmpty()
+        && waiters.getFirst().itemCount() <= pages.getStoredItemCount()) {
       waiters.removeFirst().callback().run();
     }
     if (isStopped) {
@@ -137,12 +147,12 @@ final class RangeCopier extends LeaderTerm.BufferedOutput {
           "the destination stores the range's calls more slowly than they finish");
       return;
     }
-    if (isObjectScanIdle && changes.getQueueSize() < 2 * OBJECTS_PER_BATCH) {
-      isObjectScanIdle = false;
-      scanObjects();
+    if (!scanCallbacks.isEmpty() && changes.getQueueSize() < 2 * OBJECTS_PER_BATCH) {
+      scanCallbacks.removeFirst().run();
+      term.requestFlush(this);
     }
-    if (!isSending && changes.getQueueSize() > 0) {
-      isSending = true;
+    if (!isReadingHeaders && pages.hasRoom() && changes.getQueueSize() > 0) {
+      isReadingHeaders = true;
       List<ChangedRows.Item> items = changes.peekItems(OBJECTS_PER_BATCH);
       term.runInBackground(
           () ->
@@ -159,12 +169,17 @@ final class RangeCopier extends LeaderTerm.BufferedOutput {
     }
   }
 
-  private void scanObjects() {
-    term.readInBackground(
-        state.objects.getView(), objectScan::readPage, whileRunning(this::queueScannedRows));
+  @Override
+  public void onProgress() {
+    term.requestFlush(this);
   }
 
-  private void queueScannedRows(List<ShardResponse.StorageEntry> rows) {
+  @Override
+  public void sendPage(long pageNumber, CopiedBatch.Page page, Runnable callback) {
+    sendEncoded(encodePage(pageNumber, page), callback);
+  }
+
+  private void queueScannedRows(List<ShardResponse.StorageEntry> rows, Runnable callback) {
     for (ShardResponse.StorageEntry row : rows) {
       if (row.key()[0] == StorageKeys.HEADER) {
         changes.addObject(StorageKeys.decodeObjectKey(row.key()));
@@ -172,35 +187,15 @@ final class RangeCopier extends LeaderTerm.BufferedOutput {
         changes.onDeadLetterChanged(row.key());
       }
     }
-    if (objectScan.isFinished()) {
-      openScanCount--;
-    } else {
-      isObjectScanIdle = true;
-      term.requestFlush(this);
-    }
+    scanCallbacks.addLast(callback);
+    term.requestFlush(this);
   }
 
-  private void scanCalls() {
-    if (callScan.isFinished()) {
-      openScanCount--;
-      return;
-    }
-    term.readInBackground(
-        state.objects.getView(),
-        callScan::readPage,
-        whileRunning(
-            rows -> {
-              if (rows.isEmpty()) {
-                scanCalls();
-              } else {
-                copiedRowCount += rows.size();
-                sendPage(
-                    () ->
-                        new MoveStep.StorePage(
-                            move.moveId(), MoveStep.StorePage.UNORDERED, List.of(), rows),
-                    this::scanCalls);
-              }
-            }));
+  private void sendCalls(List<ShardResponse.StorageEntry> rows, Runnable callback) {
+    copiedRowCount += rows.size();
+    term.runInBackground(
+        () -> encodePage(MoveStep.StorePage.UNORDERED, new CopiedBatch.Page(List.of(), rows)),
+        whileRunning(body -> sendEncoded(body, callback)));
   }
 
   private void readBatch(List<ChangedRows.Item> items, ObjectKeys keys) {
@@ -219,8 +214,8 @@ final class RangeCopier extends LeaderTerm.BufferedOutput {
       }
     }
     copiedRowCount += batch.getItemCount();
-    batchView = state.objects.getView().retain();
-    sendBatch(batch, changes.getRemovedCount());
+    isReadingHeaders = false;
+    pages.addBatch(batch, state.objects.getView(), changes.getRemovedCount());
   }
 
   private void readObject(
@@ -235,54 +230,28 @@ final class RangeCopier extends LeaderTerm.BufferedOutput {
     }
   }
 
-  private void sendBatch(CopiedBatch batch, long endItemCount) {
-    if (batch.isEmpty()) {
-      closeBatchView();
-      storedItemCount = endItemCount;
-      isSending = false;
-      term.requestFlush(this);
-      return;
-    }
-    long pageNumber = ++lastPageNumber;
-    StorageView view = requireNonNull(batchView).retain();
-    sendPage(
-        () -> {
-          try (view) {
-            return batch.readPage(view, move.moveId(), pageNumber);
-          }
-        },
-        () -> sendBatch(batch, endItemCount));
+  private byte[] encodePage(long pageNumber, CopiedBatch.Page page) {
+    return ShardRequest.CODEC.encode(
+        new ShardRequest.ApplyMoveStep(
+            new MoveStep.StorePage(move.moveId(), pageNumber, page.objects(), page.rows())));
   }
 
-  /** A reader thread runs {@code pageReader}, and encodes its result. */
-  private void sendPage(Supplier<MoveStep.StorePage> pageReader, Runnable callback) {
-    Consumer<ShardResponse> responseHandler =
-        response -> {
-          if (response instanceof ShardResponse.PageStored stored) {
-            destinationSettingsVersion =
-                Math.max(destinationSettingsVersion, stored.settingsVersion());
-            callback.run();
-          } else {
-            failureHandler.accept(
-                MoveStepSender.formatFailure(move.destinationShardId(), response));
-          }
-        };
-    term.runInBackground(
-        () -> ShardRequest.CODEC.encode(new ShardRequest.ApplyMoveStep(pageReader.get())),
+  private void sendEncoded(byte[] page, Runnable callback) {
+    sender.sendEncoded(
+        move.destinationShardId(),
+        page,
+        PAGE_TIMEOUT_NANOS,
         whileRunning(
-            body ->
-                sender.sendEncoded(
-                    move.destinationShardId(),
-                    body,
-                    PAGE_TIMEOUT_NANOS,
-                    whileRunning(responseHandler))));
-  }
-
-  private void closeBatchView() {
-    if (batchView != null) {
-      batchView.close();
-      batchView = null;
-    }
+            response -> {
+              if (response instanceof ShardResponse.PageStored stored) {
+                destinationSettingsVersion =
+                    Math.max(destinationSettingsVersion, stored.settingsVersion());
+                callback.run();
+              } else {
+                failureHandler.accept(
+                    MoveStepSender.formatFailure(move.destinationShardId(), response));
+              }
+            }));
   }
 
   private <T> Consumer<T> whileRunning(Consumer<T> callback) {

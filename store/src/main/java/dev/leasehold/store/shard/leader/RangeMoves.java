@@ -11,33 +11,35 @@ import dev.leasehold.store.shard.state.PreparedCommand;
 import dev.leasehold.store.shard.state.ShardState;
 import dev.leasehold.store.shard.state.StoredObject;
 import dev.leasehold.transport.ClusterRouter;
+import java.util.ArrayDeque;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the requests of range moves, as their source, their destination or any other shard. */
 final class RangeMoves {
-  /**
-   * The destination's executors load this many objects in about a tenth of a second. The limit is
-   * lower with a heap of under 64 MiB.
-   */
-  private static final int MAX_SLICE_OBJECT_COUNT = 2_000;
-
+  /** The last pages of a slice, and its copies in the executors, must fit into memory. */
   private static final int HEAP_BYTES_PER_SLICE_OBJECT = 32 << 10;
-
-  /** More objects without an owner mean that the executors are still loading the previous slice. */
-  private static final int MAX_UNOWNED_COUNT = 256;
 
   private static final long POLL_INTERVAL_NANOS = 1_000_000;
   private static final int MAX_POLL_COUNT = 500;
 
+  private static final class ReceivedPage {
+    final Consumer<ShardResponse> callback;
+    @Nullable PreparedCommand prepared;
+
+    ReceivedPage(Consumer<ShardResponse> callback) {
+      this.callback = callback;
+    }
+  }
+
   private final LeaderTerm term;
   private final ShardState state;
   private final Proposer proposer;
-  private final Placement placement;
-  private final AttachedSessions attached;
+  private final SliceArrivals arrivals;
   private final ForeignRowSweeper sweeper;
   private final MoveContext context;
+  private final ArrayDeque<ReceivedPage> receivedPages = new ArrayDeque<>();
 
   /** The latest move of this term. */
   private @Nullable MoveSource source;
@@ -56,8 +58,7 @@ final class RangeMoves {
     this.term = term;
     this.state = state;
     this.proposer = proposer;
-    this.placement = placement;
-    this.attached = attached;
+    arrivals = new SliceArrivals(term, state, placement, handoffs, attached);
     sweeper = new ForeignRowSweeper(term, state, log, proposer);
     context =
         new MoveContext(
@@ -67,7 +68,7 @@ final class RangeMoves {
             queues,
             handoffs,
             new MoveStepSender(term, state, router, this::applyStep),
-            Math.clamp(heapBytes / HEAP_BYTES_PER_SLICE_OBJECT, 1, MAX_SLICE_OBJECT_COUNT));
+            Math.clamp(heapBytes / HEAP_BYTES_PER_SLICE_OBJECT, 1, Integer.MAX_VALUE));
   }
 
   /** Completes what earlier leaders have left open. */
@@ -154,24 +155,14 @@ final class RangeMoves {
   }
 
   void prepareSlice(ShardRequest.PrepareSlice request, Consumer<ShardResponse> callback) {
-    boolean canTakeObjects =
-        placement.getUnownedCount() <= MAX_UNOWNED_COUNT
-            && attached.listSessions().stream()
-                .anyMatch(session -> session.isAvailable() && session.hasCredit());
-    callback.accept(
-        canTakeObjects || request.objectIds().isEmpty()
-            ? new ShardResponse.Done()
-            : new ShardResponse.Failure(ErrorCode.UNAVAILABLE, "no worker can take more objects"));
+    arrivals.prepareSlice(request.objectIds(), callback);
   }
 
   void applyStep(MoveStep step, Consumer<ShardResponse> callback) {
     var command = new Command.ApplyMoveStep(step);
     Runnable propose = () -> proposeStep(state.prepareCommand(command, term.shardId), callback);
     switch (step) {
-      case MoveStep.StorePage _ ->
-          term.runInBackground(
-              () -> state.prepareCommand(command, term.shardId),
-              prepared -> proposeStep(prepared, callback));
+      case MoveStep.StorePage _ -> receivePage(command, callback);
       // The applier would postpone these steps, and each attempt would cost a log entry.
       case MoveStep.EndHold end ->
           runWhen(
@@ -182,6 +173,22 @@ final class RangeMoves {
           runWhen(() -> !state.moves.needsSweep(), MAX_POLL_COUNT, propose);
       default -> propose.run();
     }
+  }
+
+  /** Reader threads prepare several pages at once, which must be proposed in their order. */
+  private void receivePage(Command command, Consumer<ShardResponse> callback) {
+    ReceivedPage page = new ReceivedPage(callback);
+    receivedPages.addLast(page);
+    term.runInBackground(
+        () -> state.prepareCommand(command, term.shardId),
+        prepared -> {
+          page.prepared = prepared;
+          for (ReceivedPage first = receivedPages.peekFirst();
+              first != null && first.prepared != null;
+              first = receivedPages.peekFirst()) {
+            proposeStep(first.prepared, receivedPages.removeFirst().callback);
+          }
+        });
   }
 
   private void proposeStep(PreparedCommand prepared, Consumer<ShardResponse> callback) {

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * One attempt of a move's source to hand over a slice of the range.
  *
  * <ol>
- *   <li><b>Prepare.</b> The slice's active objects are copied while they run.
+ *   <li><b>Prepare.</b> The slice's active objects are copied while they run, and the destination's
+ *       executors load them.
  *   <li><b>Hold.</b> All shards log a {@link MoveStep.Hold}, and this one receives what the others
  *       had sent before.
  *   <li><b>Release.</b> The owners end their leases. The rest of their logs is copied, and all
@@ -33,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class SliceHandover {
   private static final long PREPARATION_TIMEOUT_NANOS = 15_000_000_000L;
+  private static final long MAX_LAST_PREPARATION_NANOS = 1_000_000_000L;
+  private static final int MAX_PREPARATION_COUNT = 4;
   private static final long POLL_INTERVAL_NANOS = 2_000_000;
 
   private enum Step {
@@ -46,6 +49,7 @@ final class SliceHandover {
   private final LeaderTerm term;
   private final ShardState state;
   private final RangeCopier copier;
+  private final MoveActivities activities;
   private final MoveStep.Hold hold;
   private final long holdTimeoutNanos;
   private final Consumer<@Nullable String> callback;
@@ -58,9 +62,9 @@ final class SliceHandover {
 
   private Step step = Step.PREPARING;
 
-  /** What the attempt waits for, as the subject of "took too long". */
-  private String activity = "the copy of the active objects";
+  private int preparationCount;
 
+  private long preparationStartNanos;
   private long releaseNanos;
   private long pauseNanos;
 
@@ -71,11 +75,13 @@ final class SliceHandover {
   SliceHandover(
       MoveContext context,
       RangeCopier copier,
+      MoveActivities activities,
       MoveStep.Hold hold,
       long holdTimeoutNanos,
       Consumer<@Nullable String> callback) {
     this.context = context;
     this.copier = copier;
+    this.activities = activities;
     this.hold = hold;
     this.holdTimeoutNanos = holdTimeoutNanos;
     this.callback = callback;
@@ -92,6 +98,13 @@ final class SliceHandover {
 
   void start() {
     scheduleTimeout(PREPARATION_TIMEOUT_NANOS);
+    copyActiveObjects();
+  }
+
+  private void copyActiveObjects() {
+    activities.beginActivity("the copy of the active objects");
+    preparationCount++;
+    preparationStartNanos = term.loop.getNanoTime();
     for (ChangedRows.ChangedObject object : copier.changes.listObjects(hold.range())) {
       object.isCopyRequested = true;
       copier.changes.queueObject(object);
@@ -110,7 +123,7 @@ final class SliceHandover {
   }
 
   private void prepareDestination() {
-    activity = "the preparation of the destination's workers";
+    activities.beginActivity("the preparation of the destination's workers");
     var request =
         new ShardRequest.PrepareSlice(
             listOwnedObjects().stream().map(object -> object.id).toList());
@@ -120,7 +133,17 @@ final class SliceHandover {
             hold.destinationShardId(),
             ShardRequest.CODEC.encode(request),
             PREPARATION_TIMEOUT_NANOS,
-            unlessFailed(hold.destinationShardId(), _ -> awaitFavorableState()));
+            unlessFailed(hold.destinationShardId(), _ -> completePreparation()));
+  }
+
+  /** What the objects have logged during a long preparation would lengthen the pause. */
+  private void completePreparation() {
+    if (preparationCount < MAX_PREPARATION_COUNT
+        && term.loop.getNanoTime() - preparationStartNanos > MAX_LAST_PREPARATION_NANOS) {
+      copyActiveObjects();
+    } else {
+      awaitFavorableState();
+    }
   }
 
   /** Pauses nothing for an attempt that would fail. */
@@ -147,7 +170,7 @@ final class SliceHandover {
       return;
     }
     step = Step.HOLDING;
-    activity = "the hold of all shards";
+    activities.beginActivity("the hold of all shards");
     scheduleTimeout(holdTimeoutNanos);
     // This shard goes first, so that its log tells a new leader that the previous slice is
     // complete.
@@ -203,7 +226,7 @@ final class SliceHandover {
   }
 
   private void copyRemainingRows() {
-    activity = "the copy of the released objects";
+    activities.beginActivity("the copy of the released objects");
     Map<Integer, Long> receivedEnds = new TreeMap<>();
     answers.forEach((shardId, answer) -> receivedEnds.put(shardId, answer.receivedEnd()));
     MoveStep.Handover handover = state.createHandover(hold.range(), receivedEnds);
@@ -227,6 +250,7 @@ final class SliceHandover {
       cancel("an object has changed since the last page");
     } else {
       step = Step.COMMITTING;
+      activities.beginActivity("the commit");
       context
           .sender()
           .sendStep(
@@ -243,12 +267,16 @@ final class SliceHandover {
 
   private void endHolds(@Nullable String failure) {
     step = Step.ENDING;
+    activities.beginActivity("the activation");
     context
         .sender()
         .endHolds(
             hold.slice(),
             hold.destinationShardId(),
-            () -> pauseNanos = releaseNanos == 0 ? 0 : term.loop.getNanoTime() - releaseNanos,
+            () -> {
+              activities.beginActivity("the end of the holds");
+              pauseNanos = releaseNanos == 0 ? 0 : term.loop.getNanoTime() - releaseNanos;
+            },
             () -> callback.accept(failure));
   }
 
@@ -269,11 +297,11 @@ final class SliceHandover {
   }
 
   private void scheduleTimeout(long delayNanos) {
-    term.schedule(delayNanos, inStep(() -> cancel(activity + " took too long")));
+    term.schedule(delayNanos, inStep(() -> cancel(activities.getCurrent() + " took too long")));
   }
 
   private void waitUntil(String description, BooleanSupplier condition, Runnable continuation) {
-    activity = description;
+    activities.beginActivity(description);
     if (condition.getAsBoolean()) {
       continuation.run();
     } else {

@@ -29,7 +29,7 @@ final class ForeignRowApplier {
       return MoveApplier.refuse("move %d is not being copied".formatted(page.moveId()));
     }
     if (page.pageNumber() > staging.lastPageNumber() + 1) {
-      return MoveApplier.refuse(
+      return MoveApplier.postpone(
           "page %d follows page %d".formatted(page.pageNumber(), staging.lastPageNumber()));
     }
     if (page.pageNumber() == MoveStep.StorePage.UNORDERED) {
@@ -53,7 +53,7 @@ final class ForeignRowApplier {
         storeObject(
             object,
             new MoveStep.ObjectPart(
-                ObjectHeader.createEmpty(object.id, 0), 0, 0, List.of(), List.of()));
+                ObjectHeader.createEmpty(object.id, 0), 0, 0, 0, List.of(), List.of()));
       }
       state.objects.evictIfUnused(object);
     }
@@ -98,6 +98,7 @@ final class ForeignRowApplier {
     headers.setTickNumber(handle, header.tickNumber());
     headers.setWakeTimeMillis(handle, header.wakeTimeMillis());
     headers.setFailureCount(handle, header.failureCount());
+    headers.setGroupKey(handle, part.groupKey());
     state.setStatusFlags(handle, header.flags());
     headers.setFlags(handle, header.flags());
     object.setQuarantine(header.quarantine());

@@ -279,7 +279,7 @@ final class MoveApplier {
     return new ShardResponse.Failure(ErrorCode.REFUSED, message);
   }
 
-  private static ShardResponse postpone(String message) {
+  static ShardResponse postpone(String message) {
     return new ShardResponse.Failure(ErrorCode.UNAVAILABLE, message);
   }
 }
