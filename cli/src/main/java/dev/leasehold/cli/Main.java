@@ -1,5 +1,6 @@
 package dev.leasehold.cli;
 
+import dev.leasehold.cli.data.LedgerCommand;
 import dev.leasehold.cli.admin.CallCommand;
 import dev.leasehold.cli.admin.DeadLettersCommand;
 import dev.leasehold.cli.admin.DeployCommand;
@@ -79,6 +80,7 @@ import picocli.CommandLine.Command;
       RestoreCommand.class,
       AuditCommand.class,
       HistoryCommand.class,
+      LedgerCommand.class,
     })
 public final class Main extends RootCommand {
   private static final String DNS_CACHE_SECONDS = "1";

@@ -127,6 +127,9 @@ public interface ScriptInstance {
   /** Returns the attachment of a suspended handler, or null if the handler is gone. */
   byte @Nullable [] getAttachment(long handlerId);
 
+  /** Returns {@code ctx.caller} of a suspended handler, or null if it has none or is gone. */
+  @Nullable String findCaller(long handlerId);
+
   /**
    * Replays the handlers that {@link #load} found suspended, once. Every step does this first by
    * itself.

@@ -38,15 +38,32 @@ public final class HistoryCommand implements Callable<Integer> {
                         "time", Instant.ofEpochMilli(move.path("timeMillis").asLong()).toString()));
     String text =
         history.hasNonNull("holder")
-            ? "%s is held by %s; its move count is %s.%n%s"
+            ? "%s %s; its move count is %s.%n%s"
                 .formatted(
                     item,
-                    history.path("holder").asText(),
+                    describeCustody(history),
                     history.path("moveCount"),
                     Table.format(
                         history.path("moves"), "moveCount", "time", "from", "to", "exchangeId"))
-            : item + " has no holder.";
+            : item + (history.path("destroyed").asBoolean() ? " was destroyed." : " has no holder.");
     output.print(history, text);
     return 0;
+  }
+
+  private static String describeCustody(JsonNode history) {
+    String holder = history.path("holder").asText();
+    if (!history.path("destroyed").asBoolean()) {
+      return "is held by " + holder;
+    }
+    JsonNode destruction = history.path("destruction");
+    return "was held by %s and destroyed%s"
+        .formatted(
+            holder,
+            destruction.isObject()
+                ? " at %s by exchange %s"
+                    .formatted(
+                        Instant.ofEpochMilli(destruction.path("timeMillis").asLong()),
+                        destruction.path("exchangeId").asText())
+                : "");
   }
 }

@@ -1,5 +1,7 @@
 package dev.leasehold.gateway.admin;
 
+import dev.leasehold.protocol.shard.ObjectImage;
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.gateway.ApiException;
@@ -159,6 +161,11 @@ public class ClusterAccess {
     return responses.stream()
         .map(response -> (ShardResponse.Status) awaitResult(response))
         .toList();
+  }
+
+  /** Reads objects without activating them. An unused ID gets an image with the flags 0. */
+  public Stream<ObjectImage> readImages(List<String> objectIds) {
+    return new StoredObjects(this).readAnyImages(objectIds.stream());
   }
 
   /** Sends a request that changes {@code objectId} to that object's shard. */

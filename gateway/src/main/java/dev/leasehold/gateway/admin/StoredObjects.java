@@ -70,7 +70,7 @@ final class StoredObjects {
         .filter(image -> (image.header().flags() & ObjectFlags.EXISTS) != 0);
   }
 
-  private Stream<ObjectImage> readAnyImages(Stream<String> objectIds) {
+  Stream<ObjectImage> readAnyImages(Stream<String> objectIds) {
     return objectIds
         .gather(Gatherers.windowFixed(IMAGE_PAGE_SIZE))
         .flatMap(

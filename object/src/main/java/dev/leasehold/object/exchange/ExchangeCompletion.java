@@ -67,11 +67,11 @@ final class ExchangeCompletion {
       participant.recordSettlement(ownSettlement, host.findPlayer(exchange.request.operation()));
     }
     if (exchange.request.kind() == Kind.DESTROY || legs.destroysObject(objectId)) {
-      participant.destroyObject();
+      participant.destroyObject(exchange.getId(), host.getWallTimeMillis());
     }
     if (host.publishesLedger()) {
       ExchangeJson.formatLedgerEntries(exchange.getId(), moves, legs.transfers())
-          .forEach(host::publishToLedger);
+          .forEach(entry -> host.publishToLedger(exchange.request.operation(), entry));
     }
     settlements.forEach(
         (target, settlement) -> {

@@ -89,7 +89,7 @@ public interface ExchangeHost {
   /**
    * Applies what {@link #previewCall} has returned for the same {@code call} and {@code origin}.
    */
-  void applyCall(ObjectLeg.Call call, byte[] origin, PreparedCall prepared);
+  void applyCall(String caller, ObjectLeg.Call call, byte[] origin, PreparedCall prepared);
 
   /**
    * Returns whether the object's type may define {@code hook}. If the release lacks the type, that
@@ -182,5 +182,6 @@ public interface ExchangeHost {
   /** Returns whether the world has the ledger feed. */
   boolean publishesLedger();
 
-  void publishToLedger(String dataJson);
+  /** Adds to the JSON object {@code dataJson} which handler has begun {@code operation}. */
+  void publishToLedger(OperationId operation, String dataJson);
 }

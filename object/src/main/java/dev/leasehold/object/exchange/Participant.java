@@ -153,7 +153,7 @@ final class Participant {
     removeReservations(settlement.id());
     ObjectLeg.Call call = Plans.findCall(lockedShare);
     if (call != null) {
-      host.applyCall(call, requireNonNull(lock).origin(), requireNonNull(preparedCall));
+      host.applyCall(settlement.id().initiator(), call, requireNonNull(lock).origin(), requireNonNull(preparedCall));
     }
     ObjectLeg.Creation creation = Plans.findCreation(lockedShare);
     if (creation != null) {
@@ -169,7 +169,7 @@ final class Participant {
       recordSettlement(covered, reservation == null ? null : reservation.player());
     }
     if (lockedShare.destroysObject(objectId)) {
-      destroyObject();
+      destroyObject(settlement.id(), settlement.timeMillis());
     }
     sendStep(
         settlement.id().initiator(),
@@ -265,7 +265,10 @@ final class Participant {
     }
   }
 
-  void destroyObject() {
+  void destroyObject(ExchangeId id, long timeMillis) {
+    if (ledger.getHolder() != null) {
+      ledger.setDestruction(new AssetLedger.Destruction(id.toString(), timeMillis));
+    }
     if (state.isDestructionPending()) {
       state.recordChange(new ExchangeChange.SetDestructionPending(false));
     }

@@ -41,6 +41,9 @@ public final class AssetLedger implements LedgerView {
 
   private static final int ESTIMATED_ENTRY_BYTES = 32;
 
+  /** {@code timeMillis} is the initiator's wall-clock time at the decision. */
+  public record Destruction(String exchangeId, long timeMillis) {}
+
   private record UnwrittenChange(LedgerChange change, @Nullable LedgerChange inverse) {}
 
   // Collections are null until they are needed, because most objects hold nothing.
@@ -51,6 +54,7 @@ public final class AssetLedger implements LedgerView {
   private @Nullable List<UnwrittenChange> unwrittenChanges;
   private @Nullable NavigableMap<Long, MoveRecord> moveRecords;
   private @Nullable String holder;
+  private @Nullable Destruction destruction;
 
   // The sizes of inventory and balances, which every turn reads. Each saves two cache misses.
   private int heldItemCount;
@@ -118,6 +122,16 @@ public final class AssetLedger implements LedgerView {
    */
   public void recordMove(MoveRecord move) {
     recordChange(new AddMoveRecord(move), null);
+  }
+
+  /** Returns null unless this object is a destroyed item. Version 0.4.0 did not record it. */
+  public @Nullable Destruction getDestruction() {
+    return destruction;
+  }
+
+  /** This cannot be undone. */
+  public void setDestruction(@Nullable Destruction newDestruction) {
+    recordChange(new LedgerChange.SetDestruction(newDestruction), null);
   }
 
   /** Returns whether {@code item} is held and not reserved. */
@@ -348,6 +362,9 @@ public final class AssetLedger implements LedgerView {
     if (holder != null) {
       appendChange(new SetHolder(holder, moveCount), null);
     }
+    if (destruction != null) {
+      appendChange(new LedgerChange.SetDestruction(destruction), null);
+    }
     if (moveRecords != null) {
       moveRecords.values().forEach(move -> appendChange(new AddMoveRecord(move), null));
     }
@@ -409,6 +426,7 @@ public final class AssetLedger implements LedgerView {
                   lastSequence,
                   removals.sequences().values().stream()
                       .reduce(removals.maxForgottenSequence(), Math::max));
+      case LedgerChange.SetDestruction update -> destruction = update.destruction();
       case LedgerChange.SetCursorKey(int key) -> cursorKey = key;
       case RemoveItem(String item, long sequence) -> {
         lastSequence = Math.max(lastSequence, sequence);

@@ -39,6 +39,10 @@ sealed interface LedgerChange {
   @Tag(6)
   record SetLastSequence(long sequence) implements LedgerChange {}
 
+  /** See {@link AssetLedger#getDestruction}. */
+  @Tag(315)
+  record SetDestruction(AssetLedger.@Nullable Destruction destruction) implements LedgerChange {}
+
   /** See {@link AssetLedger#getCursorKey}. */
   @Tag(7)
   record SetCursorKey(int key) implements LedgerChange {}

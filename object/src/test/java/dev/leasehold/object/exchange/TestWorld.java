@@ -143,7 +143,7 @@ final class TestWorld {
     }
 
     @Override
-    public void publishToLedger(String dataJson) {
+    public void publishToLedger(OperationId operation, String dataJson) {
       throw new AssertionError("published " + dataJson + " without a ledger feed");
     }
 
@@ -215,7 +215,7 @@ final class TestWorld {
     }
 
     @Override
-    public void applyCall(ObjectLeg.Call call, byte[] origin, PreparedCall prepared) {
+    public void applyCall(String caller, ObjectLeg.Call call, byte[] origin, PreparedCall prepared) {
       points = Long.parseLong(new String(prepared.changes(), UTF_8));
     }
 

@@ -63,10 +63,6 @@ public sealed interface ObjectRequest {
     }
   }
 
-  /** Mode {@code READ}. The result describes the item's recent moves. */
-  @Tag(5)
-  record GetHistory() implements ObjectRequest {}
-
   /**
    * Mode {@code CREATE}. Runs the letter's method with its original sender as {@code ctx.caller}.
    * The requester deletes the letter after a successful reply.

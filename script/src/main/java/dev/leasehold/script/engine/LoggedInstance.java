@@ -877,6 +877,12 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
   }
 
   @Override
+  public @Nullable String findCaller(long handlerId) {
+    Handler handler = findAnyHandler(handlerId);
+    return handler == null ? null : handler.describe().invocation().caller();
+  }
+
+  @Override
   public long getGeneration(long handlerId, int operationIndex) {
     Handler handler = findAnyHandler(handlerId);
     return handler == null ? 0 : handler.getGeneration(operationIndex);

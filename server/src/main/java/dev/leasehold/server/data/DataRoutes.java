@@ -35,21 +35,7 @@ public final class DataRoutes {
         routes,
         DataRoute.READ_ACTIVE_RELEASE,
         _ -> new DataRoute.ActiveRelease(cluster.fetchSettings().activeRelease()));
-    routes.addAdmin(
-        "GET",
-        "/v1/admin/history",
-        request -> {
-          String item = request.getQueryParameter("id");
-          if (item == null || !ObjectIds.isValid(item)) {
-            throw new ApiException(ErrorCode.INVALID_REQUEST, "id must be " + ObjectIds.SYNTAX);
-          }
-          return RouteResponse.rawJson(
-              caller
-                  .callObject(
-                      item, new ObjectRequest.GetHistory(), GatewayMessage.CallMode.READ, null)
-                  .join()
-                  .result());
-        });
+    routes.addAdmin("GET", "/v1/admin/history", new HistoryRoute(cluster)::readHistory);
   }
 
   static <Q, R> void addBinaryRoute(Routes routes, DataRoute<Q, R> route, Function<Q, R> handler) {

@@ -124,8 +124,8 @@ final class ExchangeBridge implements ExchangeHost {
   }
 
   @Override
-  public void applyCall(ObjectLeg.Call call, byte[] origin, PreparedCall prepared) {
-    handlers.applyCall(call.method(), CHAIN_CODEC.decode(origin), prepared);
+  public void applyCall(String caller, ObjectLeg.Call call, byte[] origin, PreparedCall prepared) {
+    handlers.applyCall(caller, call.method(), CHAIN_CODEC.decode(origin), prepared);
   }
 
   @Override
@@ -134,8 +134,18 @@ final class ExchangeBridge implements ExchangeHost {
   }
 
   @Override
-  public void publishToLedger(String dataJson) {
-    handlers.getQueues().publishEntry(RuntimeTypes.LEDGER_TOPIC, dataJson);
+  public void publishToLedger(OperationId operation, String dataJson) {
+    Activation activation = turn.getActivation();
+    ScriptInstance script = activation.getScript();
+    byte[] attachment = script.getAttachment(operation.handlerId());
+    LedgerOrigin origin =
+        attachment == null
+            ? new LedgerOrigin(null, null, null, activation.getReleaseNumber())
+            : LedgerOrigin.describeHandler(
+                activation.objectId,
+                HandlerContext.CODEC.decode(attachment),
+                script.findCaller(operation.handlerId()));
+    handlers.getQueues().publishToLedger(origin, dataJson);
   }
 
   @Override

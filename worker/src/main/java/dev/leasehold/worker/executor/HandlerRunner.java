@@ -142,6 +142,7 @@ final class HandlerRunner {
             clock.getWallTimeMillis(),
             turn.getRoot());
     host.beginStep(handler, method.kind == HandlerKind.TICK);
+    host.identifyCaller(0, caller);
     currentHandlerId = 0;
     turn.chargeTo(method);
     turn.history.setHandler(chain.callId(), method.name, type.releaseNumber);
@@ -221,8 +222,9 @@ final class HandlerRunner {
   }
 
   /** See {@link ExchangeHost#applyCall}. */
-  void applyCall(String method, Chain chain, PreparedCall call) {
+  void applyCall(String caller, String method, Chain chain, PreparedCall call) {
     enterCall(method, turn.getActivation().getReleaseNumber(), chain);
+    host.identifyCaller(0, caller);
     turn.getActivation().getScript().applyCallChanges(call.changes());
     call.effects().forEach(host::applyEffect);
     host.endStep();
@@ -460,6 +462,7 @@ final class HandlerRunner {
     HandlerContext handler = HandlerContext.CODEC.decode(attachment);
     turn.setRoot(handler.root());
     host.beginStep(handler, false);
+    host.identifyCaller(handlerId, null);
     currentHandlerId = handlerId;
     MethodBinding method = findMethod(handler);
     turn.chargeTo(method);

@@ -58,8 +58,6 @@ final class OperatorRequests {
         case ObjectRequest.Inspect _ -> result = describeObject(activation);
         case ObjectRequest.ListHandlers _ ->
             result = encodeJson(json -> writeHandlers(activation, json));
-        case ObjectRequest.GetHistory _ ->
-            result = encodeJson(json -> writeHistory(activation, json));
         case ObjectRequest.Edit edit -> failure = editState(activation, edit);
         case ObjectRequest.CancelHandler cancel
             when cancel.handlerId() <= 0
@@ -211,26 +209,6 @@ final class OperatorRequests {
       json.writeEndObject();
     }
     json.writeEndArray();
-  }
-
-  private static void writeHistory(Activation activation, JsonGenerator json) throws IOException {
-    AssetLedger custody = activation.getLog().getExchanges().getLedger();
-    json.writeStartObject();
-    json.writeStringField("item", activation.objectId);
-    json.writeStringField("holder", custody.getHolder());
-    json.writeNumberField("moveCount", custody.getMoveCount());
-    json.writeArrayFieldStart("moves");
-    for (MoveRecord move : custody.getMoveRecords()) {
-      json.writeStartObject();
-      json.writeNumberField("moveCount", move.moveCount());
-      json.writeStringField("from", move.from());
-      json.writeStringField("to", move.to());
-      json.writeStringField("exchangeId", move.exchangeId());
-      json.writeNumberField("timeMillis", move.timeMillis());
-      json.writeEndObject();
-    }
-    json.writeEndArray();
-    json.writeEndObject();
   }
 
   private static byte[] encodeJson(JsonContent content) {

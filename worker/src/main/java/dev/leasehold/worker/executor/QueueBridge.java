@@ -100,10 +100,15 @@ final class QueueBridge {
     appendEntry(RuntimeTypes.FEED, topic, "\"data\":" + dataJson);
   }
 
-  void publishBalanceChange(String currency, long difference) {
-    if (difference != 0 && publishesLedger()) {
-      publishEntry(
-          RuntimeTypes.LEDGER_TOPIC,
+  void publishToLedger(LedgerOrigin origin, String dataJson) {
+    publishEntry(RuntimeTypes.LEDGER_TOPIC, origin.addFields(dataJson));
+  }
+
+  /** Requires {@link #publishesLedger}. */
+  void publishBalanceChange(LedgerOrigin origin, String currency, long difference) {
+    if (difference != 0) {
+      publishToLedger(
+          origin,
           "{\"kind\":\""
               + (difference > 0 ? "mint" : "burn")
               + "\",\"currency\":"

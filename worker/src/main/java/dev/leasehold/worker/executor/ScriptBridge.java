@@ -48,6 +48,10 @@ final class ScriptBridge implements ScriptHost {
 
   private boolean isPlan;
 
+  // Either gives ctx.caller, which only the ledger needs.
+  private long resumedId;
+  private @Nullable String firstStepCaller;
+
   /** Not null during a provisional {@code init}. */
   private @Nullable Consumer<InitEffect> initEffectSink;
 
@@ -91,6 +95,12 @@ final class ScriptBridge implements ScriptHost {
     this.isFirstStepOfTick = isFirstStepOfTick;
     messageCount = 0;
     isPlan = false;
+  }
+
+  /** {@code handlerId} is 0 in a first step, and otherwise {@code caller} is not used. */
+  void identifyCaller(long handlerId, @Nullable String caller) {
+    resumedId = handlerId;
+    firstStepCaller = caller;
   }
 
   /** See {@link Chain#player}. */
@@ -322,7 +332,12 @@ final class ScriptBridge implements ScriptHost {
       return;
     }
     getLedger().adjustBalance(currency, difference);
-    queues.publishBalanceChange(currency, difference);
+    if (queues.publishesLedger()) {
+      Activation activation = turn.getActivation();
+      String caller = resumedId == 0 ? firstStepCaller : activation.getScript().findCaller(resumedId);
+      queues.publishBalanceChange(
+          LedgerOrigin.describeHandler(activation.objectId, handler, caller), currency, difference);
+    }
   }
 
   private void sendOneWay(List<String> targets, ObjectMessage message) {

@@ -17,6 +17,8 @@ const MAX_QUEUE_LENGTH = 2 ** 34;
 const CLAIM_TIMEOUT_MS = 6000;
 /** Between two acknowledgements of its lagging group, services may grow a full feed by this part of its limit. */
 const STALLED_GROWTH_FRACTION = 1 / 16;
+const LEDGER_ID = "leasehold-feed/ledger";
+const TIME_FIELD = '","timeMs":';
 const MAX_GROUP_COUNT = 1000;
 /** Keeps a turn within its limits on CPU time and messages, which would fail an append. */
 const MAX_DELETED_SEGMENTS_PER_TURN = 64;
@@ -26,7 +28,8 @@ const MAX_DELETED_SEGMENTS_PER_TURN = 64;
  * @typedef {Range & { expiryMs: number }} Claim An empty one reports that a restore has undone the entries from `from` on.
  * @typedef {{ id: number, from: number }} Restore `from` is the first offset that the backup did not have.
  * @typedef {{ group: string, restoreId?: number }} ClaimScope Clients of 0.2.0 send no `restoreId`.
- * @typedef {{ from: number, length: number, slot: number }} Segment `length` counts characters.
+ * @typedef {{ from: number, length: number, slot: number, firstTimeMs?: number, lastTimeMs?: number }} Segment `length`
+ *   counts characters. Only the ledger has the earliest and latest time of its entries, by which it is searched.
  *
  * @typedef {object} Group
  * @property {number} position The first offset that was never claimed.
@@ -228,8 +231,22 @@ function moveTailToSegment(ctx, keepsUnacknowledged) {
   const slot = freeSlots.pop() ?? state.emptySlots.pop() ?? state.segments.length;
   for (const freeSlot of freeSlots) clearSlot(ctx, freeSlot);
   ctx.send(getSegmentId(ctx.id, slot), "store", { from: state.tailOffset, entries: state.tail });
-  state.segments.push({ from: state.tailOffset, length: state.tailLength, slot });
+  const period = ctx.id === LEDGER_ID ? measurePeriod(state.tail) : {};
+  state.segments.push({ from: state.tailOffset, length: state.tailLength, slot, ...period });
   clearTail(state);
+}
+
+/**
+ * Entries are not in the order of their times, because a publisher's shard may have been down.
+ *
+ * @param {string[]} entries A quotation mark inside a JSON string is escaped, so each has the field first.
+ */
+function measurePeriod(entries) {
+  const times = entries.map((entry) => {
+    const start = entry.indexOf(TIME_FIELD) + TIME_FIELD.length;
+    return Number(entry.slice(start, entry.indexOf(",", start)));
+  });
+  return times.every(Number.isFinite) ? { firstTimeMs: Math.min(...times), lastTimeMs: Math.max(...times) } : {};
 }
 
 /**
