@@ -1,6 +1,5 @@
 package dev.leasehold.cli;
 
-import dev.leasehold.cli.data.LedgerCommand;
 import dev.leasehold.cli.admin.CallCommand;
 import dev.leasehold.cli.admin.DeadLettersCommand;
 import dev.leasehold.cli.admin.DeployCommand;
@@ -28,6 +27,7 @@ import dev.leasehold.cli.data.BackupCommand;
 import dev.leasehold.cli.data.ExportCommand;
 import dev.leasehold.cli.data.HistoryCommand;
 import dev.leasehold.cli.data.ImportCommand;
+import dev.leasehold.cli.data.LedgerCommand;
 import dev.leasehold.cli.data.RestoreCommand;
 import dev.leasehold.cli.demo.DemoCommand;
 import dev.leasehold.cli.node.CertificatesCommand;

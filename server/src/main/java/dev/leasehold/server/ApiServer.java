@@ -108,7 +108,7 @@ final class ApiServer implements AutoCloseable {
     StoreRoutes.register(routes, stores.network, stores.control.getRouter());
     ProbeRoutes.register(routes, isReady, reachesEveryShard, stores.control::reachesLeader, meters);
     AdminRoutes.register(routes, cluster, deployer, gateway::callObject);
-    DataRoutes.register(routes, cluster, gateway::callObject);
+    DataRoutes.register(routes, cluster, gateway::callObject, new ScriptObjectCopies());
     if (options.gameDirectory != null) {
       GameRoutes.register(routes, options.gameDirectory, cluster);
     }

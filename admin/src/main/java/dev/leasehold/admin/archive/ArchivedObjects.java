@@ -11,6 +11,7 @@ import dev.leasehold.protocol.shard.ObjectHeader;
 import dev.leasehold.protocol.shard.ObjectImage;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes single objects of an archived cut. */
 public final class ArchivedObjects {
@@ -18,7 +19,10 @@ public final class ArchivedObjects {
 
   /** Returns the fields of a live inspection, with {@code cutTime} instead of the worker. */
   public static JsonNode inspectObject(CutReader cut, String objectId) throws IOException {
-    ObjectImage image = readExistingObject(cut, objectId);
+    ObjectImage image = findImage(cut, objectId);
+    if (image == null || (image.header().flags() & ObjectFlags.EXISTS) == 0) {
+      throw createAbsenceError(cut, objectId, image);
+    }
     ObjectHeader header = image.header();
     ObjectLog log = ObjectLog.load(objectId, image.log());
     ByteArrayOutputStream output = new ByteArrayOutputStream();
@@ -37,22 +41,22 @@ public final class ArchivedObjects {
     return AdminClient.JSON.readTree(output.toByteArray());
   }
 
-  /** Throws unless the object existed in {@code cut}. */
-  static ObjectImage readExistingObject(CutReader cut, String objectId) throws IOException {
+  /** Throws {@link IllegalArgumentException} if {@code objectId} is malformed. */
+  static @Nullable ObjectImage findImage(CutReader cut, String objectId) throws IOException {
     if (!ObjectIds.isValid(objectId)) {
       throw new IllegalArgumentException(
           "ID (%s) must be %s".formatted(objectId, ObjectIds.SYNTAX));
     }
-    ObjectImage image = cut.findObject(objectId);
-    int flags = image == null ? 0 : image.header().flags();
-    if (image == null || (flags & ObjectFlags.EXISTS) == 0) {
-      throw new IOException(
-          "%s %s the cut of %s"
-              .formatted(
-                  objectId,
-                  (flags & ObjectFlags.DESTROYED) != 0 ? "was destroyed before" : "is not in",
-                  cut.getTime()));
-    }
-    return image;
+    return cut.findObject(objectId);
+  }
+
+  static IOException createAbsenceError(
+      CutReader cut, String objectId, @Nullable ObjectImage image) {
+    boolean hasExisted =
+        image != null
+            && (image.header().flags() & (ObjectFlags.EXISTS | ObjectFlags.DESTROYED)) != 0;
+    return new IOException(
+        "%s %s the cut of %s"
+            .formatted(objectId, hasExisted ? "was destroyed before" : "is not in", cut.getTime()));
   }
 }

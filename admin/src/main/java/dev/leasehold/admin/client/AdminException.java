@@ -14,7 +14,7 @@ public final class AdminException extends IOException {
   private final int status;
   private final transient JsonNode problem;
 
-  AdminException(int status, JsonNode problem) {
+  public AdminException(int status, JsonNode problem) {
     super(describe(status, problem));
     this.status = status;
     this.problem = problem;

@@ -7,6 +7,8 @@ import dev.leasehold.object.bulk.ImportBatch;
 import dev.leasehold.object.bulk.ImportRelease;
 import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.codec.Codec;
+import dev.leasehold.protocol.object.ObjectRequest;
+import dev.leasehold.protocol.shard.ObjectImage;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import java.util.List;
@@ -36,6 +38,13 @@ public record DataRoute<Q, R>(String name, Codec<Q> requestCodec, Codec<R> respo
   public record ArchiveCut(Cut cut, String clusterId, long timeMillis, long restoreId) {}
 
   public record ChangeRequest(int shardId, ShardRequest.ReadCutChanges read) {}
+
+  /** The archived objects of a planned restore, and the size of its request. */
+  public record RestorationSummary(List<ObjectImage> images, long planBytes) {}
+
+  public record RestorationCall(String callId, ObjectRequest.Restore request) {}
+
+  public record ExchangeResult(String json) {}
 
   public record ActiveRelease(int number) {}
 
@@ -127,6 +136,14 @@ public record DataRoute<Q, R>(String name, Codec<Q> requestCodec, Codec<R> respo
       defineRoute("report-archived-cut", ClusterTime.class, ShardResponse.Done.class);
   public static final DataRoute<ChangeRequest, ShardResponse> READ_CHANGES =
       defineRoute("read-changes", ChangeRequest.class, ShardResponse.class);
+  public static final DataRoute<ShardRequest.ReadObjects, ShardResponse.ImagePage>
+      READ_LIVE_OBJECTS =
+          defineRoute(
+              "read-live-objects", ShardRequest.ReadObjects.class, ShardResponse.ImagePage.class);
+  public static final DataRoute<RestorationSummary, ShardResponse.Done> CHECK_RESTORATION =
+      defineRoute("check-restoration", RestorationSummary.class, ShardResponse.Done.class);
+  public static final DataRoute<RestorationCall, ExchangeResult> RESTORE_OBJECTS =
+      defineRoute("restore-objects", RestorationCall.class, ExchangeResult.class);
   public static final DataRoute<Cut, ShardResponse.Done> RELEASE_CUT =
       defineRoute("release-cut", Cut.class, ShardResponse.Done.class);
   public static final DataRoute<PageRequest, ShardResponse.ImagePage> READ_OBJECTS =

@@ -14,6 +14,7 @@ import dev.leasehold.object.inventory.AssetLedger;
 import dev.leasehold.object.log.ObjectLog;
 import dev.leasehold.object.schedule.ObjectTimer;
 import dev.leasehold.object.schedule.Schedule;
+import dev.leasehold.protocol.asset.ObjectLeg;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.codec.DecodingException;
 import dev.leasehold.protocol.release.RuntimeTypes;
@@ -28,11 +29,13 @@ import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +62,7 @@ public final class Exporter {
   private final Map<String, ObjectHistory> unspooledHistories = new LinkedHashMap<>();
   private final List<Spool.Slice> historyPages = new ArrayList<>();
   private final List<RuntimeRecord> addedRecords = new ArrayList<>();
+  private final Set<RuntimeRecord> omittedRecords = new HashSet<>();
   private boolean isFirstLine = true;
 
   /**
@@ -102,6 +106,7 @@ public final class Exporter {
           cut,
           disabledMethods,
           exporter.addedRecords,
+          exporter.omittedRecords,
           spool,
           exporter.historyPages,
           runtimeOutput);
@@ -194,6 +199,11 @@ public final class Exporter {
       PreparedCall call = audit.findDecidedCall(image.header().objectId());
       if (call != null) {
         call.applyToCopy(log);
+      }
+      ObjectLeg.Restoration restoration = audit.findDecidedRestoration(image.header().objectId());
+      if (restoration != null) {
+        log.restoreContent(restoration);
+        omittedRecords.add(new RuntimeRecord.DestroyedId(restoration.item()));
       }
       writeLine(image.header(), log, object.ledger());
     }

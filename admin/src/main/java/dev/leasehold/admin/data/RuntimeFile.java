@@ -101,6 +101,7 @@ public final class RuntimeFile {
       WorldCut cut,
       DataRoute.DisabledMethods disabledMethods,
       List<RuntimeRecord> addedRecords,
+      Set<RuntimeRecord> omittedRecords,
       Spool spool,
       List<Spool.Slice> historyPages,
       OutputStream output)
@@ -114,8 +115,10 @@ public final class RuntimeFile {
       byte[] lastKey = {};
       do {
         ShardResponse.RuntimeRecordPage page = cut.readRuntimeRecords(shardId, lastKey);
-        if (!page.records().isEmpty()) {
-          writePage(data, PAGE_CODEC.encode(new ShardRequest.ImportRuntimeRecords(page.records())));
+        List<RuntimeRecord> records =
+            page.records().stream().filter(record -> !omittedRecords.contains(record)).toList();
+        if (!records.isEmpty()) {
+          writePage(data, PAGE_CODEC.encode(new ShardRequest.ImportRuntimeRecords(records)));
         }
         expiredPeriods.addAll(page.expiredPeriods());
         lastKey = page.lastKey();

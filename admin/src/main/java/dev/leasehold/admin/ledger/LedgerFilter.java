@@ -40,7 +40,8 @@ public record LedgerFilter(
         && (caller == null || caller.equals(data.path("caller").textValue()))
         && (callId == null
             || CallIds.normalize(callId).equals(CallIds.normalize(data.path("callId").asText(""))))
-        && (objectId == null || streamObjectIds(entry).anyMatch(id -> objectId.equals(id.textValue())));
+        && (objectId == null
+            || streamObjectIds(entry).anyMatch(id -> objectId.equals(id.textValue())));
   }
 
   private static Stream<JsonNode> streamObjectIds(JsonNode entry) {

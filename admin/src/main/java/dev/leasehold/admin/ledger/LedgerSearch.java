@@ -65,7 +65,9 @@ public final class LedgerSearch {
   private void visitEntries(Predicate<JsonNode> visitor) throws IOException, InterruptedException {
     JsonNode state = feed.readState();
     for (List<Segment> batch :
-        selectSegments(state).stream().gather(Gatherers.windowFixed(PARALLEL_SEGMENT_COUNT)).toList()) {
+        selectSegments(state).stream()
+            .gather(Gatherers.windowFixed(PARALLEL_SEGMENT_COUNT))
+            .toList()) {
       Map<Long, List<JsonNode>> matches = new ConcurrentSkipListMap<>();
       try (TaskGroup tasks = new TaskGroup(batch.size())) {
         tasks.runForEach(
@@ -97,7 +99,8 @@ public final class LedgerSearch {
       JsonNode segment = segments.path(index);
       // Version 0.4.0 stored no times.
       if (filter.overlapsPeriod(
-          segment.path("firstTimeMs").asLong(0), segment.path("lastTimeMs").asLong(Long.MAX_VALUE))) {
+          segment.path("firstTimeMs").asLong(0),
+          segment.path("lastTimeMs").asLong(Long.MAX_VALUE))) {
         selected.add(
             new Segment(
                 segment.path("from").asLong(),
@@ -129,7 +132,8 @@ public final class LedgerSearch {
       } catch (AdminException error) {
         if (error.getStatus() == ErrorCode.NOT_FOUND.getHttpStatus()) {
           throw new IOException(
-              "the ledger has no entry; it needs {\"publishLedger\": true} in leasehold.json", error);
+              "the ledger has no entry; it needs {\"publishLedger\": true} in leasehold.json",
+              error);
         }
         throw error;
       }
@@ -141,7 +145,8 @@ public final class LedgerSearch {
       try {
         return RETRY_POLICY
             .sendWithRetries(
-                () -> client.call(FEED_ID, "read", Map.of("from", fromOffset, "to", toOffset), null))
+                () ->
+                    client.call(FEED_ID, "read", Map.of("from", fromOffset, "to", toOffset), null))
             .path("result");
       } catch (AdminException error) {
         if (error.getProblem().path("reason").asText().equals("segment_changed")) {

@@ -10,8 +10,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Adds up ledger entries. An object gains what it mints or receives, less what it burns or gives.
- * A method or caller gains what the world does, so its transfers count as 0.
+ * Adds up ledger entries. An object gains what it mints or receives, less what it burns or gives. A
+ * method or caller gains what the world does, so its transfers count as 0.
  */
 public final class LedgerTotals {
   private final String field;
@@ -42,7 +42,8 @@ public final class LedgerTotals {
       addLeg(data, data, isMint ? null : objectId, isMint ? objectId : null);
     }
     for (JsonNode legs : List.of(data.path("moves"), data.path("transfers"))) {
-      legs.forEach(leg -> addLeg(data, leg, leg.path("from").textValue(), leg.path("to").textValue()));
+      legs.forEach(
+          leg -> addLeg(data, leg, leg.path("from").textValue(), leg.path("to").textValue()));
     }
   }
 

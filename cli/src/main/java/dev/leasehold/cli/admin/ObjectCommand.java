@@ -2,6 +2,7 @@ package dev.leasehold.cli.admin;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.admin.client.AdminClient;
+import dev.leasehold.cli.data.ObjectRestoreCommand;
 import java.io.IOException;
 import java.util.Map;
 import picocli.CommandLine.Command;
@@ -10,8 +11,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "object",
-    description = "Move or edit one object.",
-    subcommands = {ObjectCommand.Move.class, ObjectCommand.Edit.class})
+    description = "Move, edit or restore objects.",
+    subcommands = {ObjectCommand.Move.class, ObjectCommand.Edit.class, ObjectRestoreCommand.class})
 public final class ObjectCommand {
   @Command(
       name = "move",

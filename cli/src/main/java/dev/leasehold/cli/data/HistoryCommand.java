@@ -45,7 +45,8 @@ public final class HistoryCommand implements Callable<Integer> {
                     history.path("moveCount"),
                     Table.format(
                         history.path("moves"), "moveCount", "time", "from", "to", "exchangeId"))
-            : item + (history.path("destroyed").asBoolean() ? " was destroyed." : " has no holder.");
+            : item
+                + (history.path("destroyed").asBoolean() ? " was destroyed." : " has no holder.");
     output.print(history, text);
     return 0;
   }

@@ -27,7 +27,10 @@ import picocli.CommandLine.Option;
     description = "Search the mints, burns and exchanges that the ledger feed retains.",
     footer = "%nExample: leasehold ledger --since 14:00 --method shop.sell --group-by object")
 public final class LedgerCommand implements Callable<Integer> {
-  @Option(names = "--since", paramLabel = "TIME", description = "Such as " + TimeArguments.EXAMPLES + ".")
+  @Option(
+      names = "--since",
+      paramLabel = "TIME",
+      description = "Such as " + TimeArguments.EXAMPLES + ".")
   private @Nullable String since;
 
   @Option(names = "--until", paramLabel = "TIME", description = "Default: now.")
@@ -39,7 +42,10 @@ public final class LedgerCommand implements Callable<Integer> {
       description = "Only entries with this object as publisher, giver, receiver or item.")
   private @Nullable String objectId;
 
-  @Option(names = "--method", paramLabel = "TYPE.METHOD", description = "Only entries of this method.")
+  @Option(
+      names = "--method",
+      paramLabel = "TYPE.METHOD",
+      description = "Only entries of this method.")
   private @Nullable String method;
 
   @Option(names = "--caller", paramLabel = "ID", description = "Only entries with this ctx.caller.")
@@ -114,7 +120,10 @@ public final class LedgerCommand implements Callable<Integer> {
     List<JsonNode> rows = totals.listRows();
     List<JsonNode> shown = rows.subList(0, Math.min(limit, rows.size()));
     printRows(
-        "totals", shown, rows.size() > limit, Table.format(shown, field, "currency", "gain", "changes"));
+        "totals",
+        shown,
+        rows.size() > limit,
+        Table.format(shown, field, "currency", "gain", "changes"));
   }
 
   private void searchLedger(LedgerFilter filter, Predicate<JsonNode> visitor)
@@ -148,7 +157,8 @@ public final class LedgerCommand implements Callable<Integer> {
     if (data.has("currency")) {
       changes.add(data.path("kind").asText() + " " + describeAmount(data));
     }
-    data.path("moves").forEach(move -> changes.add(move.path("item").asText() + describeEnds(move)));
+    data.path("moves")
+        .forEach(move -> changes.add(move.path("item").asText() + describeEnds(move)));
     data.path("transfers").forEach(leg -> changes.add(describeAmount(leg) + describeEnds(leg)));
     return data.<ObjectNode>deepCopy()
         .put("time", times.formatTime(Instant.ofEpochMilli(entry.path("timeMs").asLong())))

@@ -1,7 +1,5 @@
 package dev.leasehold.gateway.admin;
 
-import dev.leasehold.protocol.shard.ObjectImage;
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.gateway.ApiException;
@@ -14,6 +12,7 @@ import dev.leasehold.protocol.control.NodeCommand;
 import dev.leasehold.protocol.control.NodeInfo;
 import dev.leasehold.protocol.control.NodeRole;
 import dev.leasehold.protocol.release.Release;
+import dev.leasehold.protocol.shard.ObjectImage;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.protocol.shard.WorldSettings;
@@ -28,6 +27,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -5,6 +5,7 @@ import dev.leasehold.object.exchange.CutSettlement;
 import dev.leasehold.object.exchange.ExchangeAgent;
 import dev.leasehold.object.exchange.PreparedCall;
 import dev.leasehold.object.inventory.AssetLedger;
+import dev.leasehold.protocol.asset.ObjectLeg;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -37,6 +38,7 @@ public final class AssetAudit {
 
   private final Map<String, ExchangeAgent> openAgents = new LinkedHashMap<>();
   private final Map<String, PreparedCall> decidedCalls = new HashMap<>();
+  private final Map<String, ObjectLeg.Restoration> decidedRestorations = new HashMap<>();
   private final Map<String, BigInteger> totals = new TreeMap<>();
   private final List<Violation> violations = new ArrayList<>();
   private long violationCount;
@@ -114,6 +116,11 @@ public final class AssetAudit {
     return decidedCalls.get(objectId);
   }
 
+  /** Like {@link #findDecidedCall}. */
+  public ObjectLeg.@Nullable Restoration findDecidedRestoration(String objectId) {
+    return decidedRestorations.get(objectId);
+  }
+
   private void addExistingObject(String objectId, AssetLedger ledger) {
     existingObjects.add(objectId);
     String holder = ledger.getHolder();
@@ -145,6 +152,11 @@ public final class AssetAudit {
               @Override
               public void onCallDecided(String objectId, PreparedCall call) {
                 decidedCalls.put(objectId, call);
+              }
+
+              @Override
+              public void onRestorationDecided(ObjectLeg.Restoration leg) {
+                decidedRestorations.put(leg.item(), leg);
               }
 
               @Override

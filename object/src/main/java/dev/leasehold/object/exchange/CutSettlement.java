@@ -31,6 +31,9 @@ public final class CutSettlement {
 
     /** A decided call that the object has not applied yet. Its balances now include it. */
     void onCallDecided(String objectId, PreparedCall call);
+
+    /** Like {@link #onCallDecided}, for an operator's restore. */
+    void onRestorationDecided(ObjectLeg.Restoration leg);
   }
 
   private CutSettlement() {}
@@ -72,6 +75,23 @@ public final class CutSettlement {
     return exchangeCount;
   }
 
+  /** Lists the objects whose decisions {@link #settleExchanges} needs for {@code agent}. */
+  public static List<String> listInitiators(ExchangeAgent agent) {
+    ExchangeState state = agent.getState();
+    return state == null
+        ? List.of()
+        : state.getReservingExchanges().stream().map(ExchangeId::initiator).distinct().toList();
+  }
+
+  private static void settleRestoration(
+      ObjectLeg.Restoration leg, ExchangeId id, ExchangeAgent agent, Listener listener) {
+    Restorations.restoreCustody(leg, agent.getLedger(), id, id.startTimeMillis());
+    if (leg.revival() != null) {
+      listener.onExistenceChanged(leg.item(), true);
+    }
+    listener.onRestorationDecided(leg);
+  }
+
   private static void settleExchange(
       Exchange exchange, Map<String, ExchangeAgent> agents, Listener listener) {
     ExchangeId id = exchange.getId();
@@ -91,10 +111,15 @@ public final class CutSettlement {
                 }
                 // A call's lock excludes the reservations of other exchanges.
                 PreparedCall call = state.getPreparedCall();
+                ObjectLeg.Restoration restoration =
+                    Restorations.findRestoration(state.getLockedShare(id));
                 state.applyChange(new EndReservations(id));
                 if (call != null) {
                   call.applyBalanceChanges(agent.getLedger());
                   listener.onCallDecided(target, call);
+                }
+                if (restoration != null) {
+                  settleRestoration(restoration, id, agent, listener);
                 }
                 Participant.applyLegs(target, agent.getLedger(), settlement);
               }

@@ -17,7 +17,9 @@ final class Exchange {
     CREATE,
     DESTROY,
     /** {@code ctx.atomic}: a plan without legs. */
-    ATOMIC;
+    ATOMIC,
+    /** An operator's restore of objects, for which no handler waits. */
+    RESTORE;
 
     boolean hasScript() {
       return this == PLAN || this == ATOMIC;
@@ -42,7 +44,8 @@ final class Exchange {
   }
 
   /**
-   * What stays the same in all attempts. {@code initRequest} is empty unless the kind is CREATE.
+   * What stays the same in all attempts. {@code initRequest} is empty unless the kind is CREATE, or
+   * RESTORE, whose origin it is.
    */
   record Request(ExchangeId id, OperationId operation, Kind kind, byte[] initRequest) {}
 

@@ -8,6 +8,7 @@ import dev.leasehold.object.exchange.ExchangeChange.RemoveFirstHook;
 import dev.leasehold.object.exchange.ExchangeChange.RemoveFirstReadyWaiter;
 import dev.leasehold.object.exchange.ExchangeChange.SetImportPending;
 import dev.leasehold.object.inventory.AssetLedger;
+import dev.leasehold.protocol.asset.Legs;
 import dev.leasehold.protocol.asset.ObjectLeg;
 import dev.leasehold.protocol.codec.ByteReader;
 import dev.leasehold.protocol.codec.ByteWriter;
@@ -124,6 +125,13 @@ public final class ExchangeAgent {
   /** Returns whether {@link #deferUntilCreated} would defer a message to {@code target}. */
   public boolean hasUnsentCreation(String target) {
     return state != null && state.hasUnsentCreation() && state.findUnsentCreation(target) != null;
+  }
+
+  /**
+   * Begins a restore of other objects. The opaque {@code origin} reaches {@link RestorationHost}.
+   */
+  public void startRestoration(ExchangeHost host, Legs legs, byte[] origin) {
+    createInitiator(host).startRestoration(legs, origin);
   }
 
   /** Begins {@code ctx.destroy}. */

@@ -71,7 +71,7 @@ final class ExchangeCompletion {
     }
     if (host.publishesLedger()) {
       ExchangeJson.formatLedgerEntries(exchange.getId(), moves, legs.transfers())
-          .forEach(entry -> host.publishToLedger(exchange.request.operation(), entry));
+          .forEach(entry -> publishToLedger(exchange.request, entry));
     }
     settlements.forEach(
         (target, settlement) -> {
@@ -81,6 +81,14 @@ final class ExchangeCompletion {
     cancelReservations(exchange, settlements.keySet());
     state.recordChange(new SetDecidedMoves(exchange.getSequence(), moves));
     awaitSettlement(exchange, settlements.size());
+  }
+
+  private void publishToLedger(Exchange.Request request, String dataJson) {
+    if (request.kind() == Kind.RESTORE) {
+      host.getRestorationHost().publishToLedger(request.initRequest(), dataJson);
+    } else {
+      host.publishToLedger(request.operation(), dataJson);
+    }
   }
 
   void handleCreateResult(ExchangeMessage.CreateResult result) {
@@ -131,7 +139,11 @@ final class ExchangeCompletion {
 
   void rejectExchange(Exchange exchange, Failure failure) {
     abortExchange(exchange);
-    rejectOperation(exchange.request.operation(), failure);
+    if (exchange.request.kind() == Kind.RESTORE) {
+      host.getRestorationHost().reportFailure(exchange.request.initRequest(), failure);
+    } else {
+      rejectOperation(exchange.request.operation(), failure);
+    }
   }
 
   void rejectOperation(OperationId operation, Failure failure) {
@@ -191,8 +203,12 @@ final class ExchangeCompletion {
   private List<DecidedMove> assignMoveCounts(Exchange exchange, List<Move> moves) {
     List<DecidedMove> decided = new ArrayList<>(moves.size());
     Map<String, Iterator<Long>> countsByGiver = new HashMap<>();
+    Map<String, Long> revivedCounts =
+        exchange.request.kind() == Kind.RESTORE
+            ? Restorations.collectRevivedMoveCounts(exchange.legs)
+            : Map.of();
     for (Move move : moves) {
-      long moveCount = 0;
+      long moveCount = revivedCounts.getOrDefault(move.item(), 0L);
       if (objectId.equals(move.from())) {
         moveCount = ledger.getItemMoveCount(move.item()) + 1;
       } else if (move.from() != null) {
@@ -219,12 +235,16 @@ final class ExchangeCompletion {
     state.recordChange(new EndExchange(exchange.getSequence()));
     String resultJson =
         switch (exchange.request.kind()) {
-          case PLAN ->
+          case PLAN, RESTORE ->
               ExchangeJson.formatResult(
                   exchange.getId(), exchange.decidedMoves, exchange.legs.transfers());
           case CREATE -> ExchangeJson.formatString(exchange.legs.moves().getFirst().item());
           case DESTROY, ATOMIC -> "null";
         };
-    host.resolveOperation(exchange.request.operation(), resultJson);
+    if (exchange.request.kind() == Kind.RESTORE) {
+      host.getRestorationHost().reportSuccess(exchange.request.initRequest(), resultJson);
+    } else {
+      host.resolveOperation(exchange.request.operation(), resultJson);
+    }
   }
 }

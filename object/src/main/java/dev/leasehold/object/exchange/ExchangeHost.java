@@ -179,6 +179,8 @@ public interface ExchangeHost {
   /** Rejects a promise; ignored if its handler has ended. */
   void rejectOperation(OperationId operation, Failure failure);
 
+  RestorationHost getRestorationHost();
+
   /** Returns whether the world has the ledger feed. */
   boolean publishesLedger();
 

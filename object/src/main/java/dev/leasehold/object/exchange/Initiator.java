@@ -45,6 +45,8 @@ final class Initiator {
   /** The operation of a destruction that waited until the object was idle. No handler has ID 0. */
   static final OperationId PENDING_DESTRUCTION = new OperationId(0, 0);
 
+  private static final OperationId RESTORATION = new OperationId(0, 1);
+
   private final String objectId;
   private final AssetLedger ledger;
   private final ExchangeState state;
@@ -68,6 +70,10 @@ final class Initiator {
     if (legs != null) {
       beginAttempt(new BeginAttempt(request, 1, 0, legs));
     }
+  }
+
+  void startRestoration(Legs legs, byte[] origin) {
+    beginAttempt(new BeginAttempt(createRequest(RESTORATION, Kind.RESTORE, origin), 1, 0, legs));
   }
 
   /** Records an attempt without legs, which can be aborted, and sends itself the retry. */
@@ -173,7 +179,7 @@ final class Initiator {
     Legs legs =
         switch (request.kind()) {
           case PLAN, ATOMIC -> host.runPlan(request.operation());
-          case CREATE -> previous;
+          case CREATE, RESTORE -> previous;
           case DESTROY ->
               new Legs(
                   List.of(new Move(objectId, ledger.getHolder(), null, null)),
@@ -393,9 +399,7 @@ final class Initiator {
       state.recordChange(new SetPhase(exchange.getSequence(), Phase.BLOCKED, 0));
       return;
     }
-    switch (priorityId != null
-        ? new Blocked(priorityId)
-        : participant.evaluateRequest(ownRequest)) {
+    switch (priorityId != null ? new Blocked(priorityId) : evaluateOwnShare(exchange, ownRequest)) {
       case Impossible(Failure failure) -> completion.rejectExchange(exchange, failure);
       case OutdatedHolder _ -> handleOutdatedHolder(exchange, objectId);
       case Blocked(ExchangeId blocker) -> {
@@ -416,6 +420,14 @@ final class Initiator {
         }
       }
     }
+  }
+
+  /** The initiator of a restore has no share, and does not exist. */
+  private ReservationChecker.Status evaluateOwnShare(
+      Exchange exchange, ExchangeMessage.Reserve request) {
+    return exchange.request.kind() == Kind.RESTORE
+        ? new Available(false)
+        : participant.evaluateRequest(request);
   }
 
   private void sendCreate(Exchange exchange, AddReservation ownReservation) {
@@ -442,6 +454,9 @@ final class Initiator {
         Plans.findCreation(share) == null && Plans.findCall(share) == null
             ? ExchangeMessage.Reserve.NO_ORIGIN
             : host.encodeOrigin(exchange.request.operation());
+    if (exchange.request.kind() == Kind.RESTORE) {
+      origin = exchange.request.initRequest();
+    }
     return new ExchangeMessage.Reserve(
         exchange.getId(),
         exchange.attempt,

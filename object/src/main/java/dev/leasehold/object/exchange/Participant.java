@@ -153,12 +153,25 @@ final class Participant {
     removeReservations(settlement.id());
     ObjectLeg.Call call = Plans.findCall(lockedShare);
     if (call != null) {
-      host.applyCall(settlement.id().initiator(), call, requireNonNull(lock).origin(), requireNonNull(preparedCall));
+      host.applyCall(
+          settlement.id().initiator(),
+          call,
+          requireNonNull(lock).origin(),
+          requireNonNull(preparedCall));
     }
     ObjectLeg.Creation creation = Plans.findCreation(lockedShare);
     if (creation != null) {
       host.publishObject(initEffects);
       recordCreation(creation.holder(), settlement.id(), settlement.timeMillis());
+    }
+    ObjectLeg.Restoration restoration = Restorations.findRestoration(lockedShare);
+    if (restoration != null) {
+      host.getRestorationHost()
+          .restoreObject(
+              restoration,
+              Restorations.restoreCustody(
+                  restoration, ledger, settlement.id(), settlement.timeMillis()),
+              requireNonNull(lock).origin());
     }
     // A holder may learn of an exchange before its item does, and begin the next one. So an item
     // can get a move after its destruction, or before its creation has settled.
@@ -166,7 +179,9 @@ final class Participant {
       ExchangeMessage.Settle covered =
           reservation != null ? settlement : omitUncoveredLegs(settlement);
       applyLegs(objectId, ledger, covered);
-      recordSettlement(covered, reservation == null ? null : reservation.player());
+      recordSettlement(
+          restoration == null ? covered : selectOwnMove(covered),
+          reservation == null ? null : reservation.player());
     }
     if (lockedShare.destroysObject(objectId)) {
       destroyObject(settlement.id(), settlement.timeMillis());
@@ -175,6 +190,17 @@ final class Participant {
         settlement.id().initiator(),
         new ExchangeMessage.Settled(settlement.id().sequence()),
         call != null);
+  }
+
+  /** Returns the part of {@code settlement} that moves this object, which runs no hook. */
+  private ExchangeMessage.Settle selectOwnMove(ExchangeMessage.Settle settlement) {
+    return new ExchangeMessage.Settle(
+        settlement.id(),
+        settlement.timeMillis(),
+        settlement.moves().stream()
+            .filter(decided -> objectId.equals(decided.move().item()))
+            .toList(),
+        List.of());
   }
 
   /** A giver whose reservation a recovery has undone gives only what it still has. */
@@ -211,7 +237,9 @@ final class Participant {
   /** Like {@link #checkRequest}, and then asks {@code canGive} and {@code canReceive}. */
   Status evaluateRequest(ExchangeMessage.Reserve request) {
     Status status = checkRequest(request);
-    return status instanceof Available && HookChecker.hasCheckingHook(host)
+    return status instanceof Available
+            && HookChecker.hasCheckingHook(host)
+            && Restorations.findRestoration(request.legs()) == null
         ? new HookChecker(objectId, ledger, host, request).checkRequest(state)
         : status;
   }

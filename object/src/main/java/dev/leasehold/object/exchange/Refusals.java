@@ -101,6 +101,10 @@ final class Refusals {
         "");
   }
 
+  static Failure busyForRestore(String objectId) {
+    return createRefusal("busy", objectId + " has open handlers or exchanges", objectId, "");
+  }
+
   static Failure busy(String objectId) {
     return createRefusal(
         "busy",

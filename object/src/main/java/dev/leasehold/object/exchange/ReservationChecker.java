@@ -81,7 +81,7 @@ final class ReservationChecker {
     }
     if (host.objectExists()
         ? state.isDestructionPending() && Plans.receivesAssets(legs, objectId)
-        : Plans.findCreation(legs) == null) {
+        : Plans.findCreation(legs) == null && Restorations.findRestoration(legs) == null) {
       return new Impossible(Refusals.noSuchObject(objectId));
     }
     recordOlderWaiters(other -> !other.legs().objectLegs().isEmpty());
@@ -152,6 +152,8 @@ final class ReservationChecker {
     boolean isBlocked = recordBlockers(_ -> true);
     return switch (leg) {
       case ObjectLeg.Call _ -> host.objectExists() ? null : Refusals.noSuchObject(objectId);
+      case ObjectLeg.Restoration restoration ->
+          isBlocked ? null : Restorations.checkRestoration(restoration, ledger, state, host);
       case ObjectLeg.Creation _ ->
           host.objectExists() || host.isDestroyed() ? Refusals.alreadyExists(objectId) : null;
       case ObjectLeg.Destruction destruction when !host.objectExists() ->

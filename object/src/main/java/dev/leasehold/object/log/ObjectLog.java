@@ -1,5 +1,6 @@
 package dev.leasehold.object.log;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.object.exchange.ExchangeAgent;
@@ -8,6 +9,7 @@ import dev.leasehold.object.schedule.ObjectTimer;
 import dev.leasehold.object.schedule.Schedule;
 import dev.leasehold.object.schedule.ScheduleChange;
 import dev.leasehold.object.schedule.SleepTable;
+import dev.leasehold.protocol.asset.ObjectLeg;
 import dev.leasehold.protocol.codec.ByteReader;
 import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.codec.DecodingException;
@@ -197,6 +199,24 @@ public final class ObjectLog {
     skippedVersions = List.copyOf(skipped);
     sleeps = sleeps == null || sleeps.size() == 0 ? null : sleeps;
     compactedBytes = (long) exchanges.getLedger().getItemCount() * ESTIMATED_ITEM_BYTES;
+  }
+
+  /** Takes the state of {@code leg}, and the schedule of a revived object. */
+  public void restoreContent(ObjectLeg.Restoration leg) {
+    script.importStateJson(leg.stateJson().getBytes(UTF_8), leg.stateVersion());
+    ObjectLeg.Revival revival = leg.revival();
+    if (revival != null) {
+      for (ObjectLeg.Timer timer : revival.timers()) {
+        schedule.setTimer(
+            new ObjectTimer(
+                timer.name(),
+                timer.dueTimeMillis(),
+                timer.method(),
+                timer.argumentsJson().getBytes(UTF_8)));
+      }
+      schedule.setStopped(revival.hasStoppedTicks());
+      schedule.cancelPlannedTick();
+    }
   }
 
   public ScriptInstance getScript() {

@@ -305,6 +305,7 @@ final class ExchangeInterleavingTest {
           case ObjectLeg.VersionCheck check ->
               assertThat(item.version).isEqualTo(check.objectVersion());
           case ObjectLeg.Call _ -> assertThat(item.exists && item.agent.isLocked()).isTrue();
+          case ObjectLeg.Restoration _ -> throw new AssertionError("a plan cannot restore");
           case ObjectLeg.Creation _ -> assertThat(item.isPrepared).isTrue();
           case ObjectLeg.Destruction _ -> assertThat(destroyedByPlans.add(item.id)).isTrue();
         }

@@ -143,6 +143,11 @@ final class TestWorld {
     }
 
     @Override
+    public RestorationHost getRestorationHost() {
+      throw new AssertionError("no test restores an object");
+    }
+
+    @Override
     public void publishToLedger(OperationId operation, String dataJson) {
       throw new AssertionError("published " + dataJson + " without a ledger feed");
     }
@@ -215,7 +220,8 @@ final class TestWorld {
     }
 
     @Override
-    public void applyCall(String caller, ObjectLeg.Call call, byte[] origin, PreparedCall prepared) {
+    public void applyCall(
+        String caller, ObjectLeg.Call call, byte[] origin, PreparedCall prepared) {
       points = Long.parseLong(new String(prepared.changes(), UTF_8));
     }
 

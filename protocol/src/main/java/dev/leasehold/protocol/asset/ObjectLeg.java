@@ -1,6 +1,8 @@
 package dev.leasehold.protocol.asset;
 
 import dev.leasehold.protocol.codec.Tag;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,27 @@ public sealed interface ObjectLeg {
    */
   @Tag(2)
   record VersionCheck(String item, String holder, long objectVersion) implements ObjectLeg {}
+
+  /**
+   * Replaces the state and balances of {@code item} with archived ones. Only an operator's request
+   * has such legs, and then no other object leg.
+   *
+   * @param revival null unless the object is destroyed
+   */
+  @Tag(315)
+  record Restoration(
+      String item,
+      String stateJson,
+      int stateVersion,
+      Map<String, Long> balances,
+      @Nullable Revival revival)
+      implements ObjectLeg {}
+
+  /** A move without a giver takes the object to {@code holder}, with {@code moveCount}. */
+  record Revival(
+      @Nullable String holder, long moveCount, List<Timer> timers, boolean hasStoppedTicks) {}
+
+  record Timer(String name, long dueTimeMillis, String method, String argumentsJson) {}
 
   /** Runs a synchronous method or query of {@code item}, whose result reaches {@code commit}. */
   @Tag(285)

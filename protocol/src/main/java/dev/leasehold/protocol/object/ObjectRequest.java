@@ -1,8 +1,10 @@
 package dev.leasehold.protocol.object;
 
+import dev.leasehold.protocol.asset.Legs;
 import dev.leasehold.protocol.codec.Added;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.codec.Tag;
+import dev.leasehold.protocol.release.RuntimeTypes;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +62,17 @@ public sealed interface ObjectRequest {
   record CancelHandler(long handlerId, @Added boolean isForced) implements ObjectRequest {
     public CancelHandler(long handlerId) {
       this(handlerId, false);
+    }
+  }
+
+  /**
+   * Mode {@code CREATE}. Runs an exchange whose object legs are restorations. The initiator never
+   * exists, and takes no other part. The result is that of {@code ctx.exchange}.
+   */
+  @Tag(315)
+  record Restore(Legs legs) implements ObjectRequest {
+    public static String getInitiatorId(String callId) {
+      return RuntimeTypes.PREFIX + "restore/" + callId;
     }
   }
 

@@ -32,7 +32,7 @@ public final class ObjectFlags {
   /** Action: keep the failure count, which a record without this bit resets to 0. */
   public static final int RECOVERING = 1 << 6;
 
-  /** Status: the object was destroyed; its ID is never reused. */
+  /** Status: the object was destroyed; only {@code object restore} uses its ID again. */
   public static final int DESTROYED = 1 << 7;
 
   /** Status: the owner is about to run a suspect input in isolation. */

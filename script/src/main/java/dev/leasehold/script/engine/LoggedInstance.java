@@ -879,7 +879,7 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
   @Override
   public @Nullable String findCaller(long handlerId) {
     Handler handler = findAnyHandler(handlerId);
-    return handler == null ? null : handler.describe().invocation().caller();
+    return handler == null ? null : handler.invocation.caller();
   }
 
   @Override

@@ -5,14 +5,12 @@ import dev.leasehold.admin.data.DataRoute;
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.gateway.admin.ClusterAccess;
 import dev.leasehold.gateway.admin.ObjectCaller;
+import dev.leasehold.gateway.admin.ObjectCopies;
 import dev.leasehold.gateway.http.RouteRequest;
 import dev.leasehold.gateway.http.RouteResponse;
 import dev.leasehold.gateway.http.Routes;
 import dev.leasehold.protocol.ErrorCode;
-import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.codec.DecodingException;
-import dev.leasehold.protocol.object.ObjectRequest;
-import dev.leasehold.protocol.shard.GatewayMessage;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 
@@ -24,7 +22,9 @@ import java.util.function.Function;
 public final class DataRoutes {
   private DataRoutes() {}
 
-  public static void register(Routes routes, ClusterAccess cluster, ObjectCaller caller) {
+  public static void register(
+      Routes routes, ClusterAccess cluster, ObjectCaller caller, ObjectCopies copies) {
+    RestorationRoutes.register(routes, cluster, caller, copies);
     new ImportRoutes(cluster, caller).register(routes);
     new CutRoutes(cluster).register(routes);
     addBinaryRoute(

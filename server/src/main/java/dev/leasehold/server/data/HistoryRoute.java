@@ -1,7 +1,7 @@
 package dev.leasehold.server.data;
 
-import dev.leasehold.gateway.admin.ClusterAccess;
 import dev.leasehold.gateway.ApiException;
+import dev.leasehold.gateway.admin.ClusterAccess;
 import dev.leasehold.gateway.http.RouteRequest;
 import dev.leasehold.gateway.http.RouteResponse;
 import dev.leasehold.object.inventory.AssetLedger;

@@ -393,15 +393,19 @@ public final class SimulatedCluster {
       String objectId,
       GatewayMessage.CallMode mode,
       ObjectRequest request) {
+    return submitRequest(gateway, objectId, createCallKey(), mode, request);
+  }
+
+  CompletableFuture<ObjectReply> submitRequest(
+      SimulatedApiNode gateway,
+      String objectId,
+      CallKey key,
+      GatewayMessage.CallMode mode,
+      ObjectRequest request) {
     return submit(
         gateway,
         new Call(
-            objectId,
-            createCallKey(),
-            0,
-            request,
-            Call.DEFAULT_TIMEOUT_MILLIS,
-            _ -> CallPlan.allow(mode)));
+            objectId, key, 0, request, Call.DEFAULT_TIMEOUT_MILLIS, _ -> CallPlan.allow(mode)));
   }
 
   public ShardResponse sendRequest(int shardId, ShardRequest request) {

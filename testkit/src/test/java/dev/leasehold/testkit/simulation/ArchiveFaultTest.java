@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.admin.archive.Archive;
 import dev.leasehold.admin.archive.ArchiveWriter;
+import dev.leasehold.admin.archive.ArchivedObjects;
 import dev.leasehold.admin.archive.CutReader;
 import dev.leasehold.admin.archive.Retention;
-import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.store.shard.state.ShardState;
 import dev.leasehold.testkit.history.HistoryEvent;
@@ -18,9 +18,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
@@ -29,8 +31,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Follows a loaded cluster through random faults and restarts of the follower. Each shard of each
- * archived cut must be a state that its replicas recorded while that cut was taken.
+ * Follows a loaded cluster through random faults, range moves (with even seeds) and restarts of the
+ * follower. Each shard of each archived cut must be a state that its replicas recorded while that
+ * cut was taken.
  */
 class ArchiveFaultTest {
   private static final SimulatedWorld WORLD = Simulation.createWorld();
@@ -66,9 +69,12 @@ class ArchiveFaultTest {
                 ExecutorLimits.DEFAULT.withIdleTimeout(400),
                 generator -> generator.nextBoolean() ? 20_000 : SimulatedCluster.LARGE_HEAP_BYTES,
                 /* checksState= */ true));
-    startLoadAndFaults(cluster, seed);
-    SimulatedCutSource source =
-        new SimulatedCutSource(cluster, () -> ShardMap.createUniform(shardCount, true));
+    SimulatedMoves moves = new SimulatedMoves(cluster, seed);
+    List<String> counterIds = startLoadAndFaults(cluster, seed);
+    if (seed % 2 == 0) {
+      moves.startRandomChanges();
+    }
+    SimulatedCutSource source = new SimulatedCutSource(cluster, moves::getShardMap);
     Map<Instant, SimulatedBackup> checkers = new LinkedHashMap<>();
     List<String> warnings = new ArrayList<>();
     while (checkers.size() < CUT_COUNT) {
@@ -78,31 +84,46 @@ class ArchiveFaultTest {
         for (int count = random.nextInt(1, 16); count > 0; count--) {
           cluster.runFor(Duration.ofMillis(random.nextInt(1, 600)));
           source.pageCountUntilFailure = random.nextInt(5) == 0 ? random.nextInt(6) : -1;
+          cluster.runUntil(
+              "no shard is being added or removed",
+              () -> cluster.listShardIds().equals(moves.getShardMap().getShardIds()));
           SimulatedBackup checker = new SimulatedBackup(cluster);
           try {
             checkers.put(Instant.ofEpochMilli(writer.archiveCut(source).timeMillis()), checker);
           } catch (IOException error) {
-            assertThat(error).hasMessageMatching(".*(has no cut|has failed this read).*");
+            assertThat(error)
+                .hasMessageMatching(".*(has no cut|for a range move|has failed this read).*");
           }
         }
       }
     }
     assertThat(warnings).isEmpty();
+    Set<Long> mapVersions = new HashSet<>();
     Archive archive = new Archive(directory, Instant::toString);
     for (Map.Entry<Instant, SimulatedBackup> expected : checkers.entrySet()) {
       try (CutReader cut = archive.openCutAt(expected.getKey())) {
         assertThat(cut.getInstant()).isEqualTo(expected.getKey());
         expected.getValue().checkCut(restoreShards(cut, expected.getValue()));
+        for (String counterId : counterIds) {
+          assertThat(ArchivedObjects.inspectObject(cut, counterId).path("version").asLong())
+              .isPositive();
+        }
+        mapVersions.add(cut.getShardMap().version());
       }
     }
+    assertThat(mapVersions.size() > 1).isEqualTo(seed % 2 == 0);
   }
 
-  private static void startLoadAndFaults(SimulatedCluster cluster, long seed) {
+  /** Returns the IDs of objects that exist from now on. */
+  private static List<String> startLoadAndFaults(SimulatedCluster cluster, long seed) {
     List<HistoryEvent> history = new ArrayList<>();
     Workload workload =
         new Workload(seed, new WorkloadOptions("s", WorkloadOptions.Mix.ALL, 8, 4, 2));
     SimulatedClient client = new SimulatedClient(cluster, history);
     client.runOperations(workload.createSetupOperations());
+    List<String> counterIds = workload.listCounterIds();
+    client.runOperations(
+        counterIds.stream().map(id -> workload.createOperation(id, "append")).toList());
     new FaultInjector(cluster, history, () -> {}).start();
     cluster.scheduler.scheduleWhile(
         20 * Scheduler.MILLISECOND,
@@ -115,6 +136,7 @@ class ArchiveFaultTest {
           }
           return true;
         });
+    return counterIds;
   }
 
   static List<ShardState> restoreShards(CutReader cut, SimulatedBackup backup) throws IOException {

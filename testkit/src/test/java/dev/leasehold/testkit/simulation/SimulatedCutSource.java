@@ -33,6 +33,7 @@ final class SimulatedCutSource implements CutSource {
   public OpenCut takeCut(DataRoute.ArchiveCutRequest request) throws IOException {
     long cutId = cluster.random.nextLong(1, Long.MAX_VALUE);
     ShardMap map = shardMap.get();
+    requireMap(map);
     sendStep(map, _ -> new ShardRequest.HoldChannels(cutId));
     sendStep(
         map,
@@ -44,8 +45,20 @@ final class SimulatedCutSource implements CutSource {
                     request.archiveId(), request.baseCutIds().getOrDefault(shardId, 0L))));
     long timeMillis = SimulatedProcess.START_TIME_MILLIS + cluster.getTimeMicros() / 1000;
     sendStep(map, _ -> new ShardRequest.ResumeChannels(cutId));
+    requireMap(map);
     return new Cut(
         new DataRoute.ArchiveCut(new DataRoute.Cut(cutId, map, 0, 0, 0), clusterId, timeMillis, 0));
+  }
+
+  /** The control group keeps the map from changing during a real cut. Here, such a cut fails. */
+  private void requireMap(ShardMap map) throws IOException {
+    for (int shardId : map.getShardIds()) {
+      ShardResponse status =
+          awaitResponse(cluster.submitShardRequest(shardId, new ShardRequest.GetMoveStatus()));
+      if (!((ShardResponse.MoveStatus) status).shardMap().equals(map)) {
+        throw new IOException("shard " + shardId + " has no cut with the expected map");
+      }
+    }
   }
 
   private void sendStep(ShardMap map, IntFunction<ShardRequest> createRequest) throws IOException {
@@ -58,7 +71,11 @@ final class SimulatedCutSource implements CutSource {
   }
 
   private ShardResponse awaitResponse(CompletableFuture<ShardResponse> future) throws IOException {
-    ShardResponse response = cluster.waitFor(future);
+    // A shard that was removed never answers.
+    if (!cluster.scheduler.runUntil(future::isDone, 5 * Scheduler.SECOND)) {
+      throw new IOException("a shard has no cut within 5 s");
+    }
+    ShardResponse response = future.join();
     if (response instanceof ShardResponse.Failure failure) {
       throw new IOException(failure.message());
     }

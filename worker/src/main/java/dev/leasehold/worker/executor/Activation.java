@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * lease      granted -> loaded -> discarded;  granted -> discarded
- * existence  ABSENT -> EXISTING -> DESTROYED
+ * existence  ABSENT -> EXISTING -> DESTROYED;  DESTROYED -> EXISTING, by a restore
  * binding    UNBOUND -> READY | UNKNOWN_TYPE
  *            READY -> AWAITING_MIGRATION;  READY | UNKNOWN_TYPE -> BLOCKED
  *            any -> READY | UNKNOWN_TYPE, once the binding is outdated
@@ -342,6 +342,13 @@ final class Activation extends SchedulerEntry {
     isUnusedFeed &= !method.equals(RuntimeTypes.APPEND);
   }
 
+  /** Records that an operator has restored the object. */
+  void markRevived() {
+    checkState(isDestroyed(), "be revived");
+    existence = Existence.ABSENT;
+    markCreated();
+  }
+
   void markDestroyed() {
     checkState(exists(), "be destroyed");
     existence = Existence.DESTROYED;
@@ -471,8 +478,16 @@ final class Activation extends SchedulerEntry {
     isVersionEdited = false;
   }
 
-  void markVersionEdited() {
-    isVersionEdited = true;
+  /** Records that an operator has replaced the state, which had {@code previousVersion}. */
+  void markStateReplaced(int previousVersion) {
+    int stateVersion = getScript().getStateVersion();
+    isVersionEdited |= stateVersion != previousVersion;
+    // A blocked object adopts no release, but its release tells which one defined the new version.
+    if (type != null && stateVersion > previousVersion) {
+      raiseRelease(type.scripts.getRelease().getOriginalNumber());
+    }
+    // The state may need a migration, and one that failed on the old state may succeed now.
+    invalidateBinding();
   }
 
   void adoptRelease(int number) {

@@ -13,7 +13,6 @@ import dev.leasehold.protocol.asset.Legs;
 import dev.leasehold.protocol.asset.ObjectLeg;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
-import dev.leasehold.protocol.release.RuntimeTypes;
 import dev.leasehold.script.PlanResult;
 import dev.leasehold.script.ScriptInstance;
 import dev.leasehold.script.StepResult;
@@ -126,6 +125,11 @@ final class ExchangeBridge implements ExchangeHost {
   @Override
   public void applyCall(String caller, ObjectLeg.Call call, byte[] origin, PreparedCall prepared) {
     handlers.applyCall(caller, call.method(), CHAIN_CODEC.decode(origin), prepared);
+  }
+
+  @Override
+  public RestorationBridge getRestorationHost() {
+    return new RestorationBridge(turn, handlers);
   }
 
   @Override

@@ -142,7 +142,7 @@ final class HandlerRunner {
             clock.getWallTimeMillis(),
             turn.getRoot());
     host.beginStep(handler, method.kind == HandlerKind.TICK);
-    host.identifyCaller(0, caller);
+    host.setCaller(caller);
     currentHandlerId = 0;
     turn.chargeTo(method);
     turn.history.setHandler(chain.callId(), method.name, type.releaseNumber);
@@ -224,7 +224,7 @@ final class HandlerRunner {
   /** See {@link ExchangeHost#applyCall}. */
   void applyCall(String caller, String method, Chain chain, PreparedCall call) {
     enterCall(method, turn.getActivation().getReleaseNumber(), chain);
-    host.identifyCaller(0, caller);
+    host.setCaller(caller);
     turn.getActivation().getScript().applyCallChanges(call.changes());
     call.effects().forEach(host::applyEffect);
     host.endStep();
@@ -307,6 +307,13 @@ final class HandlerRunner {
             clock.getNanoTime())) {
       logError("init", type.creationLimit.createFailure(clock.getNanoTime()).message());
     }
+  }
+
+  /** Makes a destroyed object exist again. Its ticks start anew. */
+  void reviveObject() {
+    turn.getActivation().markRevived();
+    enterRuntime("restore");
+    host.planFirstTick();
   }
 
   /** Logs an error that belongs to no handler under the name {@code function}. */
@@ -462,7 +469,7 @@ final class HandlerRunner {
     HandlerContext handler = HandlerContext.CODEC.decode(attachment);
     turn.setRoot(handler.root());
     host.beginStep(handler, false);
-    host.identifyCaller(handlerId, null);
+    host.setCaller(turn.getActivation().getScript().findCaller(handlerId));
     currentHandlerId = handlerId;
     MethodBinding method = findMethod(handler);
     turn.chargeTo(method);

@@ -4,12 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
-import dev.leasehold.object.inventory.AssetLedger;
 import dev.leasehold.object.log.ObjectDescription;
 import dev.leasehold.protocol.ErrorCode;
-import dev.leasehold.protocol.asset.MoveRecord;
+import dev.leasehold.protocol.asset.Legs;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.protocol.object.ObjectRequest;
+import dev.leasehold.protocol.shard.CallKey;
 import dev.leasehold.script.StateTooLargeException;
 import dev.leasehold.script.SuspendedHandler;
 import dev.leasehold.script.state.InvalidValueException;
@@ -41,6 +41,11 @@ final class OperatorRequests {
   }
 
   void runRequest(Activation activation, ObjectRequest request, ReplyAddress replyAddress) {
+    if (request instanceof ObjectRequest.Restore(Legs legs)
+        && replyAddress instanceof ReplyAddress.ClientCall(CallKey key)) {
+      handlers.getExchangeHost().getRestorationHost().startRestoration(key, legs);
+      return;
+    }
     Failure failure = null;
     byte[] result = JSON_NULL;
     if (activation.isLogUnusable()) {
@@ -70,6 +75,7 @@ final class OperatorRequests {
                 ("{\"outcome\":\"" + cancelHandler(activation, cancel) + "\"}").getBytes(UTF_8);
         case ObjectRequest.Invoke _,
             ObjectRequest.InvokeForGateway _,
+            ObjectRequest.Restore _,
             ObjectRequest.RetryDeadLetter _ ->
             throw new IllegalArgumentException("request runs a script: " + request);
       }
@@ -111,16 +117,7 @@ final class OperatorRequests {
     } catch (IllegalArgumentException error) {
       return new Failure(ErrorCode.INVALID_REQUEST, String.valueOf(error.getMessage()), null, null);
     }
-    if (activation.getScript().getStateVersion() != previousVersion) {
-      activation.markVersionEdited();
-    }
-    // A blocked object adopts no release, but its release tells which one defined the new version.
-    TypeBinding type = activation.getType();
-    if (type != null && activation.getScript().getStateVersion() > previousVersion) {
-      activation.raiseRelease(type.scripts.getRelease().getOriginalNumber());
-    }
-    // A migration that failed on the old state may succeed now.
-    activation.invalidateBinding();
+    activation.markStateReplaced(previousVersion);
     return null;
   }
 

@@ -48,9 +48,8 @@ final class ScriptBridge implements ScriptHost {
 
   private boolean isPlan;
 
-  // Either gives ctx.caller, which only the ledger needs.
-  private long resumedId;
-  private @Nullable String firstStepCaller;
+  /** The {@code ctx.caller} of {@link #handler}, for the ledger. */
+  private @Nullable String caller;
 
   /** Not null during a provisional {@code init}. */
   private @Nullable Consumer<InitEffect> initEffectSink;
@@ -97,10 +96,9 @@ final class ScriptBridge implements ScriptHost {
     isPlan = false;
   }
 
-  /** {@code handlerId} is 0 in a first step, and otherwise {@code caller} is not used. */
-  void identifyCaller(long handlerId, @Nullable String caller) {
-    resumedId = handlerId;
-    firstStepCaller = caller;
+  /** Call it after {@link #beginStep} of a step that can mint or burn. */
+  void setCaller(@Nullable String handlerCaller) {
+    caller = handlerCaller;
   }
 
   /** See {@link Chain#player}. */
@@ -333,10 +331,10 @@ final class ScriptBridge implements ScriptHost {
     }
     getLedger().adjustBalance(currency, difference);
     if (queues.publishesLedger()) {
-      Activation activation = turn.getActivation();
-      String caller = resumedId == 0 ? firstStepCaller : activation.getScript().findCaller(resumedId);
       queues.publishBalanceChange(
-          LedgerOrigin.describeHandler(activation.objectId, handler, caller), currency, difference);
+          LedgerOrigin.describeHandler(turn.getActivation().objectId, handler, caller),
+          currency,
+          difference);
     }
   }
 

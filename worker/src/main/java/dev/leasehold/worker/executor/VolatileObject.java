@@ -101,6 +101,11 @@ final class VolatileObject {
         : activation.getScript().getVolatileState().getVersion();
   }
 
+  /** Makes the next handler begin with a new {@code initVolatile}, as after a migration. */
+  void invalidateState() {
+    stateVersion = stateVersion == 0 ? 0 : Integer.MAX_VALUE;
+  }
+
   /** Makes the gateways ask the shard for the object's owner, and send their watches again. */
   void loseRoutes() {
     routes.forEach(DirectRoute::reportLoss);
