@@ -12,6 +12,9 @@ import picocli.CommandLine.Option;
 
 /** The options of the API server, which workers and gateways share. */
 public final class GatewayOptions {
+  /** Each thread has its own budget of unanswered calls, which a worker takes from its objects. */
+  private static final long WORKER_HEAP_BYTES_PER_THREAD = 1 << 30;
+
   @Option(
       names = "--port",
       paramLabel = "PORT",
@@ -34,7 +37,7 @@ public final class GatewayOptions {
       names = "--gateway-threads",
       paramLabel = "N",
       description =
-          "Threads that serve clients. Default: half the cores of a gateway, an eighth of a worker's.")
+          "Threads that serve clients. Default: half the cores; in a worker, at most one per GiB of heap.")
   @Nullable Integer threadCount;
 
   @Option(
@@ -77,8 +80,10 @@ public final class GatewayOptions {
 
   int selectThreadCount(NodeRole role) {
     if (threadCount == null) {
-      int processorCount = Runtime.getRuntime().availableProcessors();
-      return Math.max(1, processorCount / (role == NodeRole.GATEWAY ? 2 : 8));
+      int halfCount = Runtime.getRuntime().availableProcessors() / 2;
+      long heapLimit = Runtime.getRuntime().maxMemory() / WORKER_HEAP_BYTES_PER_THREAD;
+      return Math.clamp(
+          role == NodeRole.GATEWAY ? halfCount : heapLimit, 1, Math.max(1, halfCount));
     }
     if (threadCount < 1) {
       throw new IllegalArgumentException(
