@@ -3,6 +3,7 @@ package dev.leasehold.protocol.shard;
 import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.codec.Tag;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Messages on the link from a source shard's leader to a receiving shard's leader. */
 public sealed interface ChannelMessage extends Message {
@@ -44,6 +45,26 @@ public sealed interface ChannelMessage extends Message {
   @Tag(113)
   record Report(int sourceShardId, int workerCount, boolean isDiskSpaceLow, List<String> queueIds)
       implements ChannelMessage {}
+
+  /** A call of an unlogged query. {@code content} is that of a {@link Delivery.QueryMessage}. */
+  record Query(long queryId, String target, byte[] content) {}
+
+  /**
+   * Source to receiver: calls that must follow the source's messages below {@code endSequence}.
+   * Each gets one {@link QueryAnswer}, unless the link closes.
+   *
+   * @param mapVersion that of the map by which the source has routed the calls
+   */
+  @Tag(270)
+  record Queries(int sourceShardId, long mapVersion, long endSequence, List<Query> queries)
+      implements ChannelMessage {}
+
+  /**
+   * Receiver to source: a response that has read only committed versions, or null if the client's
+   * query must run again as a logged handler.
+   */
+  @Tag(271)
+  record QueryAnswer(long queryId, byte @Nullable [] content) implements ChannelMessage {}
 
   /** Source to receiver: chains of these objects of the receiver lead to congestion. */
   @Tag(42)

@@ -591,6 +591,34 @@ class MutationTest {
             "sum after the sends",
             "NestedQueries",
             "callerStatus == ReadSet.Status.PENDING",
+            "false"),
+        Arguments.of(
+            CrossShardQueryTest.class,
+            "followsAMessageThatTheTargetShardHasNotLogged",
+            "sum after the send",
+            "IncomingQueries",
+            ">= batch.endSequence()",
+            ">= 0"),
+        Arguments.of(
+            CrossShardQueryTest.class,
+            "revealsNoUncommittedWrite",
+            "answer before the commit",
+            "IncomingQueries",
+            "query.tree.readSet.updateStatus()",
+            "ReadSet.Status.COMMITTED"),
+        Arguments.of(
+            CrossShardQueryTest.class,
+            "deposedLeaderAnswersNoQuery",
+            "answer of a deposed leader",
+            "IncomingQueries",
+            "!query.isConfirmed",
+            "false"),
+        Arguments.of(
+            ChannelBatchingTest.class,
+            "busyLeaderSendsFewerTransfersPerEntryThanThereAreShards",
+            "transfers",
+            "ChannelSender",
+            "proposer.hasUnappliedProposals()",
             "false"));
   }
 

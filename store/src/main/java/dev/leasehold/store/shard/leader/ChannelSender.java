@@ -1,5 +1,7 @@
 package dev.leasehold.store.shard.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.leasehold.protocol.shard.ChannelMessage;
 import dev.leasehold.protocol.shard.Message;
 import dev.leasehold.store.shard.state.Command;
@@ -9,18 +11,27 @@ import dev.leasehold.transport.Link;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sends each outbox to the leader of its target shard, from the start on every new link, and trims
- * what that leader acknowledges.
+ * what that leader acknowledges. The calls of unlogged queries follow the messages on the same
+ * link.
  */
 final class ChannelSender implements Link.Listener {
   private static final int MAX_FRAME_BYTES = 1 << 20;
   private static final long MAX_UNACKNOWLEDGED_BYTES = 16 << 20;
 
   private static final int HEAP_DIVISOR = 16;
+
+  /**
+   * While further entries follow, the other channels wait for those. A busy leader's packets then
+   * do not grow with the number of shards.
+   */
+  private static final int MAX_TRANSFERS_PER_ENTRY = 8;
 
   /** For each channel. It also bounds what a receiver holds during a consistent cut. */
   private final long maxUnacknowledgedBytes;
@@ -29,6 +40,19 @@ final class ChannelSender implements Link.Listener {
 
   private final Proposer proposer;
   private final Channel[] channels;
+
+  /** The channels with new chunks, in the order in which they got them. */
+  private final SequencedSet<Channel> dueChannels = new LinkedHashSet<>();
+
+  private @Nullable QueryListener queryListener;
+
+  /** Gets the outcomes of {@link #trySendQuery}. */
+  interface QueryListener {
+    void onAnswer(int shardId, ChannelMessage.QueryAnswer answer);
+
+    /** No open query to {@code shardId} will be answered. */
+    void onChannelReset(int shardId);
+  }
 
   private record SentFrame(long endSequence, long byteCount) {}
 
@@ -53,8 +77,36 @@ final class ChannelSender implements Link.Listener {
     return channels[targetShardId].link;
   }
 
-  void sendNewChunks(int targetShardId) {
-    term.requestFlush(channels[targetShardId]);
+  void markNewChunks(int targetShardId) {
+    dueChannels.add(channels[targetShardId]);
+  }
+
+  /** Call this after each log entry. */
+  void sendNewChunks() {
+    int maxCount = proposer.hasUnappliedProposals() ? MAX_TRANSFERS_PER_ENTRY : Integer.MAX_VALUE;
+    for (int count = 0; count < maxCount && !dueChannels.isEmpty(); count++) {
+      term.requestFlush(dueChannels.removeFirst());
+    }
+  }
+
+  /** Must precede the first link. */
+  void setQueryListener(QueryListener listener) {
+    queryListener = listener;
+  }
+
+  /** Returns false if the channel has no link, or that link is congested. */
+  boolean trySendQuery(int targetShardId, ChannelMessage.Query query) {
+    Channel channel = channels[targetShardId];
+    if (channel.link == null || channel.link.getUnsentBytes() > maxUnacknowledgedBytes) {
+      return false;
+    }
+    if (channel.queryMapVersion != term.getShardMap().version()) {
+      channel.flush();
+      channel.queryMapVersion = term.getShardMap().version();
+    }
+    channel.queries.add(query);
+    term.requestFlush(channel);
+    return true;
   }
 
   /** Drops {@code message} if there is no link. */
@@ -71,6 +123,8 @@ final class ChannelSender implements Link.Listener {
     channel.link = link;
     channel.acknowledgeFrames(Long.MAX_VALUE);
     channel.nextSequence = 0;
+    channel.queries.clear();
+    requireNonNull(queryListener).onChannelReset(targetShardId);
   }
 
   @Override
@@ -82,7 +136,7 @@ final class ChannelSender implements Link.Listener {
 
   @Override
   public void onLinkClosed(int groupId) {
-    if (groupId != term.shardId) {
+    if (groupId != term.shardId && !term.isStopped()) {
       setLink(groupId, null);
     }
   }
@@ -92,6 +146,8 @@ final class ChannelSender implements Link.Listener {
     if (message instanceof ChannelMessage.Acknowledgement(long endSequence) && !term.isStopped()) {
       proposer.propose(new Command.TrimOutbox(groupId, endSequence));
       channels[groupId].acknowledgeFrames(endSequence);
+    } else if (message instanceof ChannelMessage.QueryAnswer answer && !term.isStopped()) {
+      requireNonNull(queryListener).onAnswer(groupId, answer);
     }
   }
 
@@ -101,6 +157,8 @@ final class ChannelSender implements Link.Listener {
     private @Nullable Link link;
     private long nextSequence;
     private long unacknowledgedBytes;
+    private final List<ChannelMessage.Query> queries = new ArrayList<>();
+    private long queryMapVersion;
 
     Channel(Outbox outbox) {
       this.outbox = outbox;
@@ -115,9 +173,21 @@ final class ChannelSender implements Link.Listener {
 
     @Override
     void flush() {
-      if (link == null || unacknowledgedBytes >= maxUnacknowledgedBytes) {
+      if (link == null) {
         return;
       }
+      if (unacknowledgedBytes < maxUnacknowledgedBytes) {
+        sendChunks(link);
+      }
+      if (!queries.isEmpty()) {
+        link.send(
+            new ChannelMessage.Queries(
+                term.shardId, queryMapVersion, outbox.getPendingEndSequence(), queries));
+        queries.clear();
+      }
+    }
+
+    private void sendChunks(Link link) {
       List<ChannelMessage.Chunk> chunks = new ArrayList<>();
       long previousBytes = unacknowledgedBytes;
       outbox.scanChunks(
