@@ -1,5 +1,7 @@
 package dev.leasehold.worker.executor;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ObjectRequest;
@@ -90,6 +92,7 @@ final class AdmissionControl {
       queuedClientBytes += call.payloadBytes() + CALL_OVERHEAD_BYTES;
     }
     queuedInputCount++;
+    lateChains.adjustQueuedCount(beginsCommandWork(input) ? 1 : 0);
     return true;
   }
 
@@ -135,6 +138,7 @@ final class AdmissionControl {
   /** Counts an admitted input that has left its mailbox. */
   void countRemoved(Input input) {
     queuedInputCount--;
+    lateChains.adjustQueuedCount(beginsCommandWork(input) ? -1 : 0);
     if (input instanceof Input.FromClient call) {
       queuedClientBytes -= call.payloadBytes() + CALL_OVERHEAD_BYTES;
     }
@@ -167,14 +171,22 @@ final class AdmissionControl {
   /** Call it before {@code input} runs. */
   void stopRootIfLate(Activation activation, Input.FromObject input) {
     long delayNanos = getDelayNanos(activation, input);
-    ChainRoot root = input.root();
-    if (delayNanos > overloadDelayNanos
-        && root != null
-        && ChainRoot.isCommand(root)
-        && input.message() instanceof ObjectMessage.Request request
-        && !request.isContinuation()) {
-      lateChains.recordDelay(activation.registration, root, request.chain(), delayNanos);
+    if (delayNanos > overloadDelayNanos && beginsCommandWork(input)) {
+      lateChains.recordDelay(
+          activation.registration,
+          requireNonNull(input.root()),
+          ((ObjectMessage.Request) input.message()).chain(),
+          delayNanos);
     }
+  }
+
+  /** Returns whether {@code input} is a call or send that descends from a client's command. */
+  private static boolean beginsCommandWork(Input input) {
+    return input instanceof Input.FromObject message
+        && message.root() != null
+        && ChainRoot.isCommand(message.root())
+        && message.message() instanceof ObjectMessage.Request request
+        && !request.isContinuation();
   }
 
   private long getDelayNanos(Activation activation, Input input) {

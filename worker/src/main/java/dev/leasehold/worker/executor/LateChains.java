@@ -38,8 +38,12 @@ final class LateChains {
   /** For each root, the time of the last late message that was a reason to stop it. */
   private final Map<ChainRoot, Long> stoppedRoots = new HashMap<>();
 
+  /** When {@link #costs} began to count. */
+  private long firstLateNanos;
+
   private long lastLateNanos;
   private long lastStopNanos;
+  private int queuedCount;
   private long lastReportNanos;
 
   LateChains(TurnClock clock, long maxDelayNanos) {
@@ -49,6 +53,11 @@ final class LateChains {
     lastReportNanos = clock.getNanoTime();
   }
 
+  /** Counts the calls and sends of commands that enter or leave the mailboxes. */
+  void adjustQueuedCount(int difference) {
+    queuedCount += difference;
+  }
+
   /** Counts a late call or send of the command {@code root}, which is about to run. */
   void recordDelay(ShardRegistration registration, ChainRoot root, Chain chain, long delayNanos) {
     if (root.objectId().startsWith(RuntimeTypes.PREFIX)) {
@@ -56,8 +65,9 @@ final class LateChains {
     }
     long nowNanos = clock.getNanoTime();
     clearExpiredCosts();
+    firstLateNanos = costs.isEmpty() ? nowNanos : firstLateNanos;
     lastLateNanos = nowNanos;
-    overload.recordDelay(delayNanos, nowNanos);
+    overload.recordDelay(Math.max(delayNanos, estimateBacklogNanos()), nowNanos);
     CostCounter cost = costs.computeIfAbsent(root.toTypeRoot(), _ -> new CostCounter());
     if (rootCosts.size() < MAX_ROOT_COUNT) {
       rootCosts.computeIfAbsent(root, _ -> new CostCounter());
@@ -134,10 +144,27 @@ final class LateChains {
     return totalNanos;
   }
 
+  /**
+   * Returns how long a message that arrives now would wait. By the time that it has, a load of
+   * several times the capacity has queued several times as much.
+   */
+  private long estimateBacklogNanos() {
+    long totalNanos = getRecentNanos(Set.of());
+    long turnCount = 0;
+    for (CostCounter cost : costs.values()) {
+      turnCount += cost.getTurnCount();
+    }
+    return turnCount == 0 ? 0 : queuedCount * (totalNanos / turnCount);
+  }
+
   private boolean isCauseOfOverload(CostCounter cost) {
     long uptimeMillis = clock.getUptimeMillis();
     long totalNanos = getRecentNanos(Set.of());
-    return totalNanos / 1e9 >= MIN_LOAD * CostCounter.getRecentSeconds(uptimeMillis)
+    double countedSeconds =
+        Math.min(
+            CostCounter.getRecentSeconds(uptimeMillis),
+            (clock.getNanoTime() - firstLateNanos) / 1e9);
+    return totalNanos / 1e9 >= MIN_LOAD * countedSeconds
         && 2L * costs.size() * cost.getRecentNanos(uptimeMillis) >= totalNanos;
   }
 
