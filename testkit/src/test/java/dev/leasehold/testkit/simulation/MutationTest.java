@@ -759,6 +759,25 @@ class MutationTest {
         AffinityTest.class, testMethod, "moves", findSource(className), Map.of(rule, defect));
   }
 
+  @ParameterizedTest(name = "{0}: {2}")
+  @CsvSource(
+      delimiter = '#',
+      textBlock =
+          """
+          revealsNothingOfUncommittedTurn # CommitGate # recordVersion() <= committedVersion # recordVersion() >= 0
+          runsNoSignalWithoutLeaseAndDropsLowerEpoch # ShardRegistration # && current.isValid(clock.getNanoTime()) # ''
+          carriesStateAndSignalsThroughRangeMoves # ReleasedStates # object == null # true
+          carriesStateAndSignalsThroughMovesAndDrain # ReleasedStates # object.inbox.listSignals() # List.of()
+          appliesAccessOfReleaseThatGatewayHasNotLoaded # VolatileRunner # || (signal.isFromPlayer() # || (false
+          """)
+  void detectsVolatileDefect(String testMethod, String className, String rule, String defect)
+      throws Exception {
+    Object test = createInMutant(VolatileStateTest.class, findSource(className), Map.of(rule, defect));
+    invokeMethod(test, "createObjects");
+    assertThatThrownBy(() -> invokeMethod(test, testMethod)).hasCauseInstanceOf(AssertionError.class);
+    invokeMethod(test, "closeWorld");
+  }
+
   private static String findSource(String className) {
     return Stream.of(SHARD, SHARD + "state/", SHARD + "leader/", WORKER + "executor/")
         .map(directory -> directory + className + ".java")

@@ -85,6 +85,16 @@ class VolatileFaultTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void keepsGuaranteesUnderFaults(int seed) {
+    checkGuarantees(seed, /* movesRanges= */ false);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void keepsGuaranteesUnderFaultsAndRangeMoves(int seed) {
+    checkGuarantees(seed, /* movesRanges= */ true);
+  }
+
+  private void checkGuarantees(int seed, boolean movesRanges) {
     cluster =
         new SimulatedCluster(
             seed,
@@ -105,9 +115,17 @@ class VolatileFaultTest {
     clients.forEach(
         client -> cluster.scheduler.scheduleWhile(40 * Scheduler.MILLISECOND, client::runStep));
 
+    SimulatedMoves moves = movesRanges ? new SimulatedMoves(cluster, seed) : null;
+    if (moves != null) {
+      moves.startRandomChanges();
+    }
     faults.start();
     cluster.runFor(Duration.ofSeconds(15));
     faults.stop();
+    if (moves != null) {
+      moves.stopChanges();
+      moves.finishChanges();
+    }
     cluster.runFor(Duration.ofSeconds(12));
     isStopped = true;
     cluster.runFor(Duration.ofSeconds(3));

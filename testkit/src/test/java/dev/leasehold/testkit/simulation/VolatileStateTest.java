@@ -316,6 +316,30 @@ class VolatileStateTest extends SignalTestBase {
   }
 
   @Test
+  void carriesStateAndSignalsThroughRangeMoves() {
+    Watcher notes = watchView("notes");
+    SimulatedMoves moves = new SimulatedMoves(cluster, 1);
+    CompletableFuture<?> changes =
+        moves
+            .addShard()
+            .thenCompose(_ -> moves.removeShard(0))
+            .thenCompose(_ -> moves.addShard())
+            .thenCompose(_ -> moves.removeShard(1));
+    List<Integer> sent = new ArrayList<>();
+
+    while (!changes.isDone() || sent.size() < 100) {
+      sendSignal("box/1", "note", "" + sent.size(), "service");
+      sent.add(sent.size());
+      runMillis(2);
+    }
+    changes.join();
+    runMillis(1000);
+
+    assertThat(notes.getValue()).isEqualTo(sent.toString().replace(" ", ""));
+    assertThat(refusals).isEmpty();
+  }
+
+  @Test
   void startsWithoutStateIfPreviousOwnerIsUnreachable() {
     sendSignal("box/1", "note", "'a'", "service");
     runMillis(100);
@@ -388,6 +412,8 @@ class VolatileStateTest extends SignalTestBase {
     world.addRelease(number -> new Release(number, sources, ScriptEngine.validate(sources)));
     Watcher notes = watchView("notes");
     cluster.sendRequest(0, new ShardRequest.SetSettings(new WorldSettings(2, 2, false, List.of())));
+    // The worker receives the settings before this call. Signals bypass the leader.
+    callMethod("box/1", "start", "{}");
 
     sendSignal("box/1", "note", "'player'", "box/ann");
     sendSignal("box/1", "note", "'service'", "service");
