@@ -213,6 +213,18 @@ test("limits a player's signals, but not its calls because of them", async (cont
   assert.ok(reasons.length < 50, `${reasons.length} refusals were reported`);
 });
 
+test("reads at most 50,000 signals a second from a service's connection", async (context) => {
+  await createClient(context).call("zone/flood-1", "save");
+  const { socket, sendRequest } = await openSocket(context);
+  const signal = JSON.stringify({ op: "signal", object: "zone/flood-1", signal: "move", args: { x: 1 } });
+  const startMs = performance.now();
+
+  for (let count = 0; count < 102_000; count++) socket.send(signal);
+  await sendRequest({ id: 1, op: "ping" });
+
+  assert.ok(performance.now() - startMs > 2000, `all were read in ${performance.now() - startMs} ms`);
+});
+
 test("sends a signal and shows the volatile state in the console", async (context) => {
   await createClient(context).call("zone/console-0", "save");
   const browser = await launchBrowser();

@@ -37,6 +37,9 @@ final class WebSocketSession implements WebSocketConnection.Listener {
   /** The number of refused signals that are reported between two timer events. */
   private static final int MAX_SIGNAL_REFUSALS = 8;
 
+  /** At 50,000 signals a second, one connection takes about a sixth of its gateway thread. */
+  private static final long SIGNAL_INTERVAL_NANOS = 20_000;
+
   /** The capacity reserved for the members around a message's payload. */
   private static final int ENVELOPE_BYTES = 96;
 
@@ -120,6 +123,9 @@ final class WebSocketSession implements WebSocketConnection.Listener {
   }
 
   private void admitObjectRequest(WebSocketRequest request, int byteCount) {
+    if (request.isSignal()) {
+      socket.chargeInput(SIGNAL_INTERVAL_NANOS);
+    }
     if (session.admitRequest(requirePrincipal())) {
       runObjectRequest(request, byteCount);
     } else {

@@ -30,6 +30,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -68,6 +69,9 @@ public final class WebSocketConnection extends SimpleChannelInboundHandler<WebSo
    */
   private static final int MAX_UNTRUSTED_FRAMES = 4096;
 
+  /** Reading pauses while {@link #chargeInput} is this far ahead of the clock. */
+  private static final long MAX_INPUT_DEBT_NANOS = 4_000_000;
+
   /** Callbacks run on the connection's loop. */
   public interface Listener extends HttpExchange.StreamListener {
     void onMessage(byte[] message);
@@ -83,6 +87,8 @@ public final class WebSocketConnection extends SimpleChannelInboundHandler<WebSo
   private boolean sendsParts;
   private boolean isClosing;
   private boolean isPaused;
+  private boolean isInDebt;
+  private long debtEndNanos = System.nanoTime();
 
   private WebSocketConnection(
       ClientConnection connection, Function<WebSocketConnection, Listener> listenerFactory) {
@@ -197,6 +203,31 @@ public final class WebSocketConnection extends SimpleChannelInboundHandler<WebSo
     return connection.hasBacklog();
   }
 
+  /** Limits the rate of input that has no response, and so no other back pressure. */
+  public void chargeInput(long costNanos) {
+    long nowNanos = System.nanoTime();
+    debtEndNanos = nowNanos + Math.max(0, debtEndNanos - nowNanos) + costNanos;
+    if (!isInDebt) {
+      updateDebt(nowNanos);
+    }
+  }
+
+  private void updateDebt(long nowNanos) {
+    long debtNanos = debtEndNanos - nowNanos;
+    if (debtNanos > MAX_INPUT_DEBT_NANOS) {
+      isInDebt = true;
+      updateAutoRead();
+      var _ =
+          connection
+              .getChannel()
+              .eventLoop()
+              .schedule(() -> updateDebt(System.nanoTime()), debtNanos, TimeUnit.NANOSECONDS);
+    } else if (isInDebt) {
+      isInDebt = false;
+      updateAutoRead();
+    }
+  }
+
   public void pauseReading() {
     isPaused = true;
     updateAutoRead();
@@ -270,7 +301,7 @@ public final class WebSocketConnection extends SimpleChannelInboundHandler<WebSo
 
   private void updateAutoRead() {
     boolean isWithinRate = frameCount <= MAX_UNTRUSTED_FRAMES || listener.isTrusted();
-    connection.getChannel().config().setAutoRead(isWithinRate && !isPaused);
+    connection.getChannel().config().setAutoRead(isWithinRate && !isPaused && !isInDebt);
   }
 
   private void acceptData(byte[] data, boolean isFinal) {

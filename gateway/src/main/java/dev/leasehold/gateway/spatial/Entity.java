@@ -38,6 +38,9 @@ final class Entity {
   /** Whether the zone has removed the entity, which stays visible until a neighbor can have it. */
   boolean isRemoved;
 
+  /** The frame of its latest known change, or 0. A record whose removal was lost stays behind. */
+  long changeMillis;
+
   // Belong to Grid.
   Grid.@Nullable Cell cell;
   int cellIndex;

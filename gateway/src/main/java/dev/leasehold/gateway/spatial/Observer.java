@@ -59,12 +59,17 @@ public final class Observer {
       }
     }
 
-    /** Among the zones in sight, prefers one that still has the entity, and then the latest one. */
+    /**
+     * Among the zones in sight, prefers one that still has the entity, and then the latest change.
+     */
     private @Nullable Entity selectRecord(Entity.Identity identity) {
       Entity selected = null;
       for (Entity record : identity.records) {
         if (record.zone.passNumber == passNumber
-            && (selected == null || selected.isRemoved || !record.isRemoved)) {
+            && (selected == null
+                || (selected.isRemoved == record.isRemoved
+                    ? record.changeMillis >= selected.changeMillis
+                    : selected.isRemoved))) {
           selected = record;
         }
       }

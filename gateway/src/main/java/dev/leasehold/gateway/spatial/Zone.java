@@ -78,10 +78,11 @@ public final class Zone {
       List<Entity> replaced = entities;
       entities = new ArrayList<>();
       grid = new Grid(getRadius());
-      applyChanges(new ByteReader(update.changes()), removed);
+      applyChanges(new ByteReader(update.changes()), 0, removed);
       for (Entity entity : replaced) {
-        if (entity.identity.records.getLast().zone.equals(this)
-            && !entity.identity.records.getLast().equals(entity)) {
+        Entity successor = entity.identity.records.getLast();
+        if (successor.zone.equals(this) && !successor.equals(entity)) {
+          successor.changeMillis = entity.changeMillis;
           space.deleteEntity(entity);
         } else {
           // It may have crossed a border just before this zone moved to another worker.
@@ -92,7 +93,7 @@ public final class Zone {
         }
       }
     } else {
-      applyChanges(new ByteReader(update.changes()), removed);
+      applyChanges(new ByteReader(update.changes()), update.frameMillis(), removed);
     }
     if (update.neighborIds().isEmpty()) {
       removed.forEach(this::deleteEntity);
@@ -180,7 +181,7 @@ public final class Zone {
     }
   }
 
-  private void applyChanges(ByteReader input, List<Entity> removed) {
+  private void applyChanges(ByteReader input, long changeMillis, List<Entity> removed) {
     int index = 0;
     while (input.hasRemaining()) {
       long operation = input.readLong();
@@ -195,6 +196,7 @@ public final class Zone {
         removed.add(entity);
         continue;
       }
+      entity.changeMillis = changeMillis;
       SpatialUpdate.applyDifferences(input, flags, entity.coordinates);
       if ((flags & SpatialUpdate.PROPERTIES) != 0) {
         entity.properties = input.readBytes();

@@ -772,9 +772,11 @@ class MutationTest {
           """)
   void detectsVolatileDefect(String testMethod, String className, String rule, String defect)
       throws Exception {
-    Object test = createInMutant(VolatileStateTest.class, findSource(className), Map.of(rule, defect));
+    Object test =
+        createInMutant(VolatileStateTest.class, findSource(className), Map.of(rule, defect));
     invokeMethod(test, "createObjects");
-    assertThatThrownBy(() -> invokeMethod(test, testMethod)).hasCauseInstanceOf(AssertionError.class);
+    assertThatThrownBy(() -> invokeMethod(test, testMethod))
+        .hasCauseInstanceOf(AssertionError.class);
     invokeMethod(test, "closeWorld");
   }
 

@@ -187,6 +187,22 @@ class SpatialViewsTest extends SignalTestBase {
   }
 
   @Test
+  void prefersChangingRecordToOneWhoseRemovalWasLost() {
+    putEntities(1, "'p/ann':{'position':{'x':205}}");
+    putEntities(0, "'p/ann':{'position':{'x':199}}");
+    Watcher ann = watchNearby(1, "p/ann");
+
+    putEntities(1, "'p/ann':{'position':{'x':210}}");
+    assertThat(readPositions(ann)).containsEntry("p/ann", 210.0);
+
+    cluster.sendRequest(0, new ShardRequest.MoveObject("box/0", findOtherWorker("box/0")));
+    runMillis(500);
+    cluster.sendRequest(0, new ShardRequest.MoveObject("box/1", findOtherWorker("box/1")));
+    runMillis(500);
+    assertThat(ann.updates).hasSize(2);
+  }
+
+  @Test
   void dropsEntitiesThatFailureOfNeighborHasReset() {
     cluster.sendRequest(0, new ShardRequest.MoveObject("box/1", findOtherWorker("box/0")));
     putEntities(0, "'p/ann':{'position':{'x':190}}");
