@@ -28,6 +28,8 @@ Two rules were not in the proposal.
 - **Nothing may change a held object after its last page.** The applier refuses acquisitions and operators' commands for it. New settings also change objects without
   an owner, so the commit names the settings of the last page, and the destination's must not be newer.
 - **A shard ID can be used again.** Other shards have received its predecessor's sequence numbers. They report those with the hold, and the destination skips past them.
+  A deposed leader may also resend messages that the predecessor had received, so a transfer names its sender's map, and a shard refuses one from before it was added.
+  Seed 1209 of `simulate --moves` found that.
 
 ## The races and their planted defects
 
@@ -41,7 +43,7 @@ Two rules were not in the proposal.
 | The source holds a message of its own | It holds none | The slice times out: the wait above covers the held outbox too, so this defect costs only progress |
 | The commit precedes a message that was not held | Each shard reports the end of those | A message waits at a shard that does not own its target |
 | Held messages overtake forwarded ones | The destination goes first, and waits for the forwarded ones | Order |
-| Message IDs collide | See the reuse of IDs above | Lost messages |
+| Message IDs collide (two defects) | See the reuse of IDs above | Lost messages; a message at the wrong shard |
 | The destination's watermark is lower | The handover merges watermarks and periods | A deleted call ID runs again |
 | A stale gateway is answered (two defects) | Ownership is checked first | The answer |
 | A redirected call has begun | The handover has the running calls | It runs twice |
@@ -58,8 +60,7 @@ leader parsed the batch again at another place than the planted one. In one, a s
 
 - **The time would keep the sequence numbers of a reused ID apart,** as it does after a data loss. Each aborted move skipped at least 16 s ahead, so a removed shard could be
   ahead of its successor, whose messages were then discarded. Two of 150 simulated seeds lost a message.
-- **One page in flight would be enough,** at an assumed 60 ms per round. On a busy cluster a round took several times that, and the copy reached 4,400 to 6,000 objects a second.
-
+- **One page in flight would be enough,** at an assumed 60 ms per round. On a busy cluster a round took several times that, and the copy reached 4,400 to 6,000 objects a second. See [the measurements](../../measurements/0.5.0/range-moves.md).
 
 ## Not built
 

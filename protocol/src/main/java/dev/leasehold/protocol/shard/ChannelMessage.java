@@ -27,9 +27,13 @@ public sealed interface ChannelMessage extends Message {
   /**
    * Source to receiver: committed messages in ascending order. A new link starts with the whole
    * outbox.
+   *
+   * @param mapVersion the source's. A deposed leader may have messages to a removed shard with the
+   *     receiver's ID
    */
   @Tag(40)
-  record Transfer(int sourceShardId, List<Chunk> chunks) implements ChannelMessage {}
+  record Transfer(int sourceShardId, long mapVersion, List<Chunk> chunks)
+      implements ChannelMessage {}
 
   /** Receiver to source: the messages below {@code endSequence} are committed in its own log. */
   @Tag(41)

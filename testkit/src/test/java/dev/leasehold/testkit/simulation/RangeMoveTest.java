@@ -9,10 +9,12 @@ import dev.leasehold.protocol.HashRange;
 import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.shard.CallKey;
+import dev.leasehold.protocol.shard.ChannelMessage;
 import dev.leasehold.protocol.shard.GatewayMessage;
 import dev.leasehold.protocol.shard.GatewayMessage.CallMode;
 import dev.leasehold.protocol.shard.Message;
 import dev.leasehold.protocol.shard.MoveStep;
+import dev.leasehold.protocol.shard.ObjectHeader;
 import dev.leasehold.protocol.shard.Quarantine;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
@@ -22,6 +24,7 @@ import dev.leasehold.store.shard.state.Command;
 import dev.leasehold.store.shard.state.PreparedCommand;
 import dev.leasehold.store.shard.state.ShardRouting;
 import dev.leasehold.store.shard.state.ShardState;
+import dev.leasehold.store.shard.state.StorageKeys;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.Link;
 import java.time.Duration;
@@ -73,6 +76,27 @@ class RangeMoveTest extends RangeMoveTestBase {
     }
     checkStreams();
     moves.checkCleanup();
+  }
+
+  @Test
+  void newShardRefusesMessagesToARemovedOneWithItsId() {
+    int shardId = cluster.waitFor(moves.addShard());
+    var transfer =
+        new ChannelMessage.Transfer(
+            SOURCE,
+            moves.getShardMap().version(),
+            List.of(
+                ChannelMessage.Chunk.encodeSend(0, OBJECT_ID, List.of(OBJECT_ID), new byte[1])));
+    cluster.waitFor(moves.removeShard(shardId));
+    cluster.waitFor(moves.addShard());
+
+    submitOnNewLink(shardId, transfer);
+    cluster.runFor(Duration.ofMillis(300));
+
+    assertThat(
+            ((ShardResponse.Status) cluster.sendRequest(shardId, new ShardRequest.GetStatus()))
+                .unconsumedMessageCount())
+        .isZero();
   }
 
   @Test
@@ -423,6 +447,35 @@ class RangeMoveTest extends RangeMoveTestBase {
   }
 
   @Test
+  void refusesMalformedStepsOfOtherShards() {
+    String ownId = STREAMING_IDS.get(4);
+    callMethod(ownId, "add", "null");
+    cluster.sendRequest(
+        DESTINATION, new ShardRequest.ApplyMoveStep(new MoveStep.BeginCopy(1, RANGE)));
+    var slice = new MoveStep.SliceId(1, 1);
+    var part =
+        new MoveStep.ObjectPart(ObjectHeader.createEmpty(ownId, 0), 0, 0, 0, List.of(), List.of());
+    var row =
+        new ShardResponse.StorageEntry(
+            StorageKeys.encodeTimedKey(StorageKeys.CALL, 1, new byte[] {9, 9, 9}), new byte[0]);
+
+    assertThat(
+            Stream.of(
+                    new MoveStep.StorePage(1, 1, List.of(part), List.of()),
+                    new MoveStep.StorePage(1, 1, List.of(), List.of(row)),
+                    new MoveStep.Hold(slice, RANGE, 99, DESTINATION, 1),
+                    new MoveStep.Hold(slice, RANGE, SOURCE, -1, 1),
+                    new MoveStep.EndHold(slice, -1, INITIAL_MAP, null, 0),
+                    new MoveStep.EndHold(
+                        slice, SOURCE, ShardMap.createUniform(3, false).withVersion(2), null, 0),
+                    new MoveStep.DropRows(List.of(ownId), List.of(), 0))
+                .map(
+                    step -> cluster.sendRequest(DESTINATION, new ShardRequest.ApplyMoveStep(step))))
+        .hasOnlyElementsOfType(ShardResponse.Failure.class);
+    assertThat(callMethod(ownId, "add", "null").asInt()).isEqualTo(2);
+  }
+
+  @Test
   void newMapEndsAMoveThatTheSourceHasLost() {
     startStreams();
     var earlierSource = new SimulatedBackup(cluster).takeBackup().get(SOURCE);
@@ -509,6 +562,10 @@ class RangeMoveTest extends RangeMoveTestBase {
    * Sends {@code request} as a gateway would, whatever the map says, and returns the first answer.
    */
   private Message sendOnNewLink(int shardId, Message request) {
+    return cluster.waitFor(submitOnNewLink(shardId, request));
+  }
+
+  private CompletableFuture<Message> submitOnNewLink(int shardId, Message request) {
     CompletableFuture<Message> answer = new CompletableFuture<>();
     ClusterRouter router =
         new ClusterRouter(
@@ -532,6 +589,6 @@ class RangeMoveTest extends RangeMoveTestBase {
               @Override
               public void onLinkClosed(int groupId) {}
             });
-    return cluster.waitFor(answer);
+    return answer;
   }
 }

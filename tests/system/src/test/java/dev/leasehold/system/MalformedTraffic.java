@@ -76,7 +76,7 @@ final class MalformedTraffic {
       for (Message message :
           List.of(
               new LinkMessage.Request(1, new byte[] {-1}),
-              new ChannelMessage.Transfer(1000, List.of()))) {
+              new ChannelMessage.Transfer(1000, 1, List.of()))) {
         CompletableFuture<Boolean> closing = new CompletableFuture<>();
         network.connect(store.formatAddress(), loop, new ShardSender(message, closing));
         assertThat(closing.get(TIMEOUT_MILLIS, TimeUnit.MILLISECONDS))

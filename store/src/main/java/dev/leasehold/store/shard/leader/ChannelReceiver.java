@@ -73,6 +73,12 @@ final class ChannelReceiver {
       throw new DecodingException("A transfer has no chunks");
     }
     return () -> {
+      if (!state.getShardMap().hasShard(term.shardId)
+          || transfer.mapVersion() < state.moves.getJoinedMapVersion()) {
+        throw new DecodingException(
+            "mapVersion (%d) is that of a removed shard with the ID %d"
+                .formatted(transfer.mapVersion(), term.shardId));
+      }
       channels[transfer.sourceShardId()].links.add(link);
       if (heldTransfers == null) {
         proposeTransfer(prepared);

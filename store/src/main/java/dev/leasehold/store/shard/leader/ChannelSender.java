@@ -200,7 +200,7 @@ final class ChannelSender implements Link.Listener {
           });
       if (!chunks.isEmpty()) {
         sentFrames.addLast(new SentFrame(nextSequence, unacknowledgedBytes - previousBytes));
-        link.send(new ChannelMessage.Transfer(term.shardId, chunks));
+        link.send(new ChannelMessage.Transfer(term.shardId, term.getShardMap().version(), chunks));
         if (unacknowledgedBytes - previousBytes >= MAX_FRAME_BYTES) {
           term.requestFlush(this);
         }

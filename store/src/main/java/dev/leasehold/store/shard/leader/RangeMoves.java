@@ -7,11 +7,13 @@ import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.store.group.ReplicatedLog;
 import dev.leasehold.store.shard.state.Command;
 import dev.leasehold.store.shard.state.MoveState;
+import dev.leasehold.store.shard.state.MoveStepChecks;
 import dev.leasehold.store.shard.state.PreparedCommand;
 import dev.leasehold.store.shard.state.ShardState;
 import dev.leasehold.store.shard.state.StoredObject;
 import dev.leasehold.transport.ClusterRouter;
 import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,22 +26,15 @@ final class RangeMoves {
   private static final long POLL_INTERVAL_NANOS = 1_000_000;
   private static final int MAX_POLL_COUNT = 500;
 
-  private static final class ReceivedPage {
-    final Consumer<ShardResponse> callback;
-    @Nullable PreparedCommand prepared;
-
-    ReceivedPage(Consumer<ShardResponse> callback) {
-      this.callback = callback;
-    }
-  }
-
   private final LeaderTerm term;
   private final ShardState state;
   private final Proposer proposer;
   private final SliceArrivals arrivals;
   private final ForeignRowSweeper sweeper;
   private final MoveContext context;
-  private final ArrayDeque<ReceivedPage> receivedPages = new ArrayDeque<>();
+
+  /** For each page, the task that proposes it, once a reader thread has prepared that. */
+  private final ArrayDeque<CompletableFuture<Runnable>> receivedPages = new ArrayDeque<>();
 
   /** The latest move of this term. */
   private @Nullable MoveSource source;
@@ -158,11 +153,29 @@ final class RangeMoves {
     arrivals.prepareSlice(request.objectIds(), callback);
   }
 
+  /** Applies a step that another shard has sent. */
+  void receiveStep(MoveStep step, Consumer<ShardResponse> callback) {
+    if (step instanceof MoveStep.StorePage page) {
+      receivePage(page, callback);
+      return;
+    }
+    String error = MoveStepChecks.findError(step, term.getRouting());
+    if (error == null) {
+      applyStep(step, callback);
+    } else {
+      callback.accept(createInvalidFailure(error));
+    }
+  }
+
+  private static ShardResponse createInvalidFailure(String message) {
+    return new ShardResponse.Failure(ErrorCode.INVALID_REQUEST, message);
+  }
+
   void applyStep(MoveStep step, Consumer<ShardResponse> callback) {
     var command = new Command.ApplyMoveStep(step);
     Runnable propose = () -> proposeStep(state.prepareCommand(command, term.shardId), callback);
     switch (step) {
-      case MoveStep.StorePage _ -> receivePage(command, callback);
+
       // The applier would postpone these steps, and each attempt would cost a log entry.
       case MoveStep.EndHold end ->
           runWhen(
@@ -176,19 +189,34 @@ final class RangeMoves {
   }
 
   /** Reader threads prepare several pages at once, which must be proposed in their order. */
-  private void receivePage(Command command, Consumer<ShardResponse> callback) {
-    ReceivedPage page = new ReceivedPage(callback);
-    receivedPages.addLast(page);
+  private void receivePage(MoveStep.StorePage page, Consumer<ShardResponse> callback) {
+    CompletableFuture<Runnable> task = new CompletableFuture<>();
+    receivedPages.addLast(task);
     term.runInBackground(
-        () -> state.prepareCommand(command, term.shardId),
+        () -> preparePage(page, callback),
         prepared -> {
-          page.prepared = prepared;
-          for (ReceivedPage first = receivedPages.peekFirst();
-              first != null && first.prepared != null;
-              first = receivedPages.peekFirst()) {
-            proposeStep(first.prepared, receivedPages.removeFirst().callback);
+          task.complete(prepared);
+          while (!receivedPages.isEmpty() && receivedPages.getFirst().isDone()) {
+            receivedPages.removeFirst().join().run();
           }
         });
+  }
+
+  private Runnable preparePage(MoveStep.StorePage page, Consumer<ShardResponse> callback) {
+    String error = MoveStepChecks.findError(page, term.getRouting());
+    if (error != null) {
+      return () -> callback.accept(createInvalidFailure(error));
+    }
+    PreparedCommand prepared = state.prepareCommand(new Command.ApplyMoveStep(page), term.shardId);
+    return () -> {
+      if (MoveStepChecks.replacesOwnObject(page, state, term.getRouting())) {
+        callback.accept(
+            createInvalidFailure(
+                "page %d has an object that the shard owns".formatted(page.pageNumber())));
+      } else {
+        proposeStep(prepared, callback);
+      }
+    };
   }
 
   private void proposeStep(PreparedCommand prepared, Consumer<ShardResponse> callback) {

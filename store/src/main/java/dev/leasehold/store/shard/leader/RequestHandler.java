@@ -181,7 +181,7 @@ final class RequestHandler {
       case ShardRequest.GetMoveStatus _ -> readState(moves::getStatus, callback);
       case ShardRequest.AbortMove abort -> moves.abortMove(abort.moveId(), callback);
       case ShardRequest.SuspendMove suspend -> moves.suspendMove(suspend, callback);
-      case ShardRequest.ApplyMoveStep apply -> moves.applyStep(apply.step(), callback);
+      case ShardRequest.ApplyMoveStep apply -> moves.receiveStep(apply.step(), callback);
       case ShardRequest.PrepareSlice prepare -> moves.prepareSlice(prepare, callback);
       case ShardRequest.MeasureHashLoad _ -> new HashLoadMeasurement(term, state).start(callback);
       case ShardRequest.ReleaseCut release -> callback.accept(cuts.releaseCut(release.cutId()));

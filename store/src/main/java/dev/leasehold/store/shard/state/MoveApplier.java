@@ -7,6 +7,7 @@ import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.shard.MoveStep;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.protocol.shard.WorldSettings;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -48,12 +49,14 @@ final class MoveApplier {
           case MoveStep.RejectMove reject -> rejectMove(reject.moveId());
           case MoveStep.BeginCopy copy -> beginCopy(copy, routing);
           case MoveStep.StorePage page -> rows.storePage(page, prepared);
-          case MoveStep.Hold hold -> beginHold(hold);
+          case MoveStep.Hold hold -> beginHold(hold, routing.localShardId());
           case MoveStep.Commit commit -> commitSlice(commit);
           case MoveStep.EndHold end -> endHold(end, prepared);
           case MoveStep.DropRows drop -> rows.dropRows(drop, prepared);
           case MoveStep.EndMove end -> endMove(end);
         };
+    // A new map may lack the shard of a chunk that the end of the entry would otherwise end.
+    Arrays.stream(state.outboxes).forEach(outbox -> outbox.endChunk(observer));
     if (!state.isCurrent(routing)) {
       observer.onRoutingChanged(routing);
     }
@@ -118,7 +121,7 @@ final class MoveApplier {
     return DONE;
   }
 
-  private ShardResponse beginHold(MoveStep.Hold hold) {
+  private ShardResponse beginHold(MoveStep.Hold hold, int localShardId) {
     if (!hold.equals(moves.hold)) {
       if (!hold.slice().isAfter(moves.endedSlice)) {
         return refuse("slice %s has ended".formatted(hold.slice()));
@@ -128,6 +131,12 @@ final class MoveApplier {
       }
       if (hold.mapVersion() != state.shardMap.version()) {
         return refuseMapVersion(hold.mapVersion());
+      }
+      if (!state.shardMap.ownsRange(hold.sourceShardId(), hold.range())
+          || !state.shardMap.hasShard(hold.destinationShardId())
+          || !state.shardMap.hasShard(localShardId)) {
+        return refuse(
+            "the map does not have the shards and range of slice %s".formatted(hold.slice()));
       }
       moves.hold = hold;
       moves.outgoing = moves.outgoing.withCommitted(null);
@@ -171,18 +180,23 @@ final class MoveApplier {
             && !hold.slice().isAfter(end.slice());
     boolean hasNewMap =
         end.shardMap().version() > state.shardMap.version() && (hold == null || endsHold);
+    if (end.shardMap().usesPartitionKeys() != state.shardMap.usesPartitionKeys()) {
+      return refuse("usesPartitionKeys cannot change");
+    }
     // The messages that the source has forwarded are older than the held ones, and than all later
     // ones.
     if (hasNewMap && state.getReceivedEnd(end.sourceShardId()) < end.endSequence()) {
       return postpone("the messages of the slice have not arrived");
     }
-    if (endsHold && !messages.releaseHeldMessages(end.shardMap(), prepared)) {
+    if (endsHold
+        && !messages.releaseHeldMessages(hasNewMap ? end.shardMap() : state.shardMap, prepared)) {
       return postpone("more messages are held");
     }
     if (hasNewMap) {
       if (end.handover() != null) {
         acceptHandover(end.handover());
       }
+      giveUpLostRanges(new ShardRouting(end.shardMap(), prepared.routing.localShardId()));
       state.setShardMap(end.shardMap());
     }
     moves.hold = endsHold ? null : hold;
@@ -236,9 +250,7 @@ final class MoveApplier {
       return refuse("usesPartitionKeys cannot change");
     }
     ShardRouting routing = new ShardRouting(shardMap, prepared.routing.localShardId());
-    if (routing.hasLostRangeSince(previous)) {
-      giveUpObjects(routing);
-    }
+
     if (moves.hold != null && !messages.releaseHeldMessages(shardMap, prepared)) {
       return postpone("more messages are held");
     }
@@ -249,14 +261,24 @@ final class MoveApplier {
         state.outboxes[shardId].trim(Long.MAX_VALUE);
       }
     }
+    giveUpLostRanges(routing);
+    if (!previous.hasShard(routing.localShardId())) {
+      moves.joinedMapVersion = shardMap.version();
+    }
     moves.hold = null;
     state.setShardMap(shardMap);
     endStaging(routing.localShardId());
     return DONE;
   }
 
-  /** Ends the work on the objects that other shards own by {@code routing}. */
-  private void giveUpObjects(ShardRouting routing) {
+  /**
+   * Ends the work on the objects that other shards own by {@code routing}. There are such only if
+   * this shard has lost the entry of a commit.
+   */
+  private void giveUpLostRanges(ShardRouting routing) {
+    if (!routing.hasLostRangeSince(state.shardMap)) {
+      return;
+    }
     Predicate<String> isForeign = objectId -> !routing.isLocal(objectId);
     state.registrations.values().stream()
         .flatMap(registration -> registration.objects.stream())

@@ -25,6 +25,9 @@ public final class MoveState {
   long requestedSweep;
   long completedSweep;
 
+  /** The version of the map that added this shard, or 0 for one of the first. */
+  long joinedMapVersion;
+
   private long uncapturedObjectCount;
   private long capturedObjectCount;
 
@@ -58,8 +61,9 @@ public final class MoveState {
       @Nullable Staging staging,
       Outgoing outgoing,
       long requestedSweep,
-      long completedSweep) {
-    static final Row INITIAL = new Row(null, MoveStep.SliceId.NONE, null, Outgoing.NONE, 0, 0);
+      long completedSweep,
+      long joinedMapVersion) {
+    static final Row INITIAL = new Row(null, MoveStep.SliceId.NONE, null, Outgoing.NONE, 0, 0, 0);
   }
 
   MoveState(Row row) {
@@ -69,10 +73,12 @@ public final class MoveState {
     outgoing = row.outgoing();
     requestedSweep = row.requestedSweep();
     completedSweep = row.completedSweep();
+    joinedMapVersion = row.joinedMapVersion();
   }
 
   Row toRow() {
-    return new Row(hold, endedSlice, staging, outgoing, requestedSweep, completedSweep);
+    return new Row(
+        hold, endedSlice, staging, outgoing, requestedSweep, completedSweep, joinedMapVersion);
   }
 
   public MoveStep.@Nullable Hold getHold() {
@@ -81,6 +87,10 @@ public final class MoveState {
 
   public Outgoing getOutgoing() {
     return outgoing;
+  }
+
+  public long getJoinedMapVersion() {
+    return joinedMapVersion;
   }
 
   public long getRequestedSweep() {

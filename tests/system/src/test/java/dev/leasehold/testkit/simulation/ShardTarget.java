@@ -71,7 +71,9 @@ public final class ShardTarget implements FuzzTarget {
             new WorkerMessage.Attach(0, "w", 0, List.of()),
             new WorkerMessage.Credit(10, 1000),
             new ChannelMessage.Transfer(
-                1, List.of(ChannelMessage.Chunk.encodeSend(0, "a/1", List.of("a/2"), new byte[1]))),
+                1,
+                1,
+                List.of(ChannelMessage.Chunk.encodeSend(0, "a/1", List.of("a/2"), new byte[1]))),
             new GatewayMessage.Subscribe(1, "a/2", 0),
             new WorkerMessage.Batch(1, 1, false, 0, TurnRecord.CODEC.encode(TURN_RECORD)),
             new LinkMessage.Request(1, ShardRequest.CODEC.encode(new ShardRequest.GetStatus())))) {
