@@ -1,5 +1,10 @@
 package dev.leasehold.benchmark.feature;
 
+import dev.leasehold.client.LeaseholdClient;
+import java.util.ArrayList;
+import java.net.URI;
+import java.util.concurrent.ThreadLocalRandom;
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.benchmark.access.ClusterApi;
 import dev.leasehold.benchmark.access.TargetCluster;
 import dev.leasehold.benchmark.load.Parallel;
@@ -19,7 +24,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
- * Payments of plain state between accounts, one transaction per HTTP call. Any failed call, and any
+ * Payments of plain state between accounts, one transaction per WebSocket call. Any failed call, and any
  * final balance other than that of the acknowledged payments, is a violation.
  */
 public final class TransactionBenchmark {
@@ -49,12 +54,14 @@ public final class TransactionBenchmark {
       long seed) {}
 
   private static final int SETUP_CONCURRENCY = 256;
+  private static final int CONNECTIONS_PER_WORKER = 4;
   private static final int HOT_INDEX = 0;
 
   private final ClusterApi api;
   private final Options options;
   private final OperationLoad load;
   private final AtomicLongArray expectedPoints;
+  private final List<LeaseholdClient> clients = new ArrayList<>();
   private final Violations violations = new Violations();
 
   /** The accounts of the contending callers that have no call in flight. */
@@ -76,10 +83,23 @@ public final class TransactionBenchmark {
 
   public OperationReport run() throws IOException {
     api.deploy(ScriptResources.readScripts(TransactionBenchmark.class, "account"));
+    try {
+      for (URI url : api.getUrls()) {
+        for (int index = 0; index < CONNECTIONS_PER_WORKER; index++) {
+          clients.add(LeaseholdClient.builder(List.of(url), api::getToken).build());
+        }
+      }
+      return runScenarios();
+    } finally {
+      clients.forEach(LeaseholdClient::close);
+    }
+  }
+
+  private OperationReport runScenarios() {
     Parallel.forEachIndex(
         options.accountCount(),
         SETUP_CONCURRENCY,
-        index -> api.call(formatId(index), "open", Map.of()));
+        index -> callAccount(index, "open", Map.of()));
     List<Integer> contention = List.of(options.contenderCount());
     for (Scenario scenario : options.scenarios()) {
       switch (scenario) {
@@ -113,7 +133,7 @@ public final class TransactionBenchmark {
             violations.checkEqual(
                 formatId(index),
                 expectedPoints.get(index),
-                api.call(formatId(index), "getPoints", Map.of()).longValue()));
+                callAccount(index, "getPoints", Map.of()).longValue()));
     return new OperationReport(load.getRows(), violations.getCount(), violations.getExamples());
   }
 
@@ -139,9 +159,14 @@ public final class TransactionBenchmark {
     violations.checkEqual(
         "Number of results",
         payees.size(),
-        api.call(formatId(payerIndex), "pay", Map.of("payees", payees)).intValue());
+        callAccount(payerIndex, "pay", Map.of("payees", payees)).intValue());
     expectedPoints.addAndGet(payerIndex, -payees.size());
     payeeIndexes.forEach(expectedPoints::incrementAndGet);
+  }
+
+  private JsonNode callAccount(int index, String method, Object arguments) {
+    LeaseholdClient client = clients.get(ThreadLocalRandom.current().nextInt(clients.size()));
+    return client.call(formatId(index), method, arguments).result();
   }
 
   private static String formatId(int index) {
