@@ -80,6 +80,27 @@ export async function injectFaults(cluster, workload, worldDirectory, record) {
         },
       );
     },
+    // The change continues by itself after the kills. The removed shard is one of the original ones.
+    async "range-moves"() {
+      const { owner, leader } = await findTargets();
+      const readMap = async () => JSON.parse(await cluster.runCommand("shard", "list", "--json"));
+      const before = await readMap();
+      await cluster.runCommand("shard", "add", "--no-wait");
+      await sleep(drawInteger(500));
+      await killNodes([leader]);
+      await restartNodes();
+      await cluster.runCommand("shard", "wait");
+      const removedId = before.shards[drawInteger(before.shards.length)].id;
+      await cluster.runCommand("shard", "remove", String(removedId), "--no-wait");
+      await sleep(drawInteger(500));
+      await killNodes([owner]);
+      await restartNodes();
+      await cluster.runCommand("shard", "wait");
+      const { shards } = await readMap();
+      if (shards.length !== before.shards.length || shards.some((/** @type {any} */ { id }) => id === removedId)) {
+        throw new Error(`shard ${removedId} was not replaced: ${JSON.stringify(shards)}`);
+      }
+    },
     "hot-swap": deployRelease,
     async backup() {
       record.backup = await measureInterval("backup command", () =>

@@ -24,7 +24,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
- * Payments of plain state between accounts, one transaction per WebSocket call. Any failed call, and any
+ * Payments of plain state between accounts, one transaction per WebSocket call. A failed call ends the run, and any
  * final balance other than that of the acknowledged payments, is a violation.
  */
 public final class TransactionBenchmark {
