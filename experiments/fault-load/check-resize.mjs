@@ -173,7 +173,7 @@ const cases = {
     const ids = createIds("account", 200);
     await callAll(ids, "set");
     const archive = `${directory}/archive`;
-    const startFollower = () => spawn(LAUNCHER, ["backup", archive, "--follow", "--interval", "1"], { env: environment, stdio: ["ignore", ...[0, 1].map(() => fs.openSync(`${directory}/follower.log`, "a"))] });
+    const startFollower = () => spawn(LAUNCHER, ["backup", archive, "--follow", "--interval", "1s"], { env: environment, stdio: ["ignore", ...[0, 1].map(() => fs.openSync(`${directory}/follower.log`, "a"))] });
     let follower = startFollower();
     let isLoading = true;
     const drawId = () => ids[Math.floor(Math.random() * ids.length)];

@@ -58,6 +58,9 @@ function checkObservations(record, report) {
     if (body.result.isOvertaking) report(`C15: a nested query of ${objectId} at ${startMs} ms overtook a message, or got another query's response`);
     body.result.observations.forEach((observation, index) => observations.push({ ...observation, version: index === 0 ? body.version : undefined, startMs, endMs }));
   }
+  for (const watch of record.volatileWatches) {
+    for (const [json, endMs] of Object.entries(watch.observations)) observations.push({ ...JSON.parse(json), startMs: 0, endMs });
+  }
   for (const { objectId, startMs, updates } of record.watches) {
     // A value is no older than the writes that were acknowledged before its watch began. Its version may be older if it is unchanged.
     for (const { count, hash, endMs } of updates) observations.push({ id: objectId, count, hash, startMs, endMs });
@@ -142,8 +145,23 @@ function checkWatches(record, report) {
   }
 }
 
+function checkVolatileWatches(record, report) {
+  // Only these faults leave every worker its leases.
+  const keepsState = record.faults.every(({ name }) => name === "latency");
+  for (const { objectId, error, violations, incarnations, incarnationsBySignal, sentCount, shownNumber = 0 } of record.volatileWatches) {
+    const name = `the volatile state of ${objectId}`;
+    if (error) report(`W: the watch of ${name} ended with ${error}`);
+    violations.forEach((violation) => report(`W: in ${name}, ${violation}`));
+    for (const [signal, shownBy] of Object.entries(incarnationsBySignal)) if (shownBy.length > 1) report(`W: signal ${signal} ran twice on ${objectId}`);
+    const names = incarnations.map(({ incarnation }) => incarnation);
+    if (new Set(names).size < names.length) report(`W: ${name} returned to an earlier incarnation: ${JSON.stringify(incarnations)}`);
+    if (keepsState && new Set(names.map(parseFloat)).size < names.length) report(`W: ${name} was reset without a failure or migration: ${JSON.stringify(incarnations)}`);
+    if (shownNumber < sentCount - 40) report(`W: ${name} shows signal ${shownNumber} of ${sentCount} after the faults`);
+  }
+}
+
 export function checkRecord(record) {
   const violations = [...record.runViolations];
-  for (const check of [checkWrites, checkObservations, checkFinalObjects, checkSubscriptions, checkWatches]) check(record, (violation) => violations.push(violation));
+  for (const check of [checkWrites, checkObservations, checkFinalObjects, checkSubscriptions, checkWatches, checkVolatileWatches]) check(record, (violation) => violations.push(violation));
   return violations;
 }

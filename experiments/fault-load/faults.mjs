@@ -8,7 +8,7 @@ const WORLD_FILES = readWorldFiles(`${import.meta.dirname}/world`);
 export async function deployRelease(cluster, record, stateVersion, worker) {
   const deployment = { release: record.deployments.length + 1, stateVersion, startMs: performance.now() };
   record.deployments.push(deployment);
-  const files = { ...WORLD_FILES, "scripts/lib/release.js": `export const RELEASE = ${deployment.release};\nexport const STATE_VERSION = ${stateVersion};\n` };
+  const files = { ...WORLD_FILES, "scripts/lib/release.js": `export const RELEASE = ${deployment.release};\nexport const STATE_VERSION = ${stateVersion};\nexport const HAS_VOLATILE = ${record.hasVolatile};\n` };
   const interpreter = "scripts/lib/interpreter.js";
   if (cluster.launcher !== LAUNCHER) files[interpreter] = files[interpreter].replace(/  views: \{.*?\n  \},\n/s, "");
   const response = await cluster.sendAdminRequest("releases", { files, force: true }, worker);
@@ -73,6 +73,10 @@ export async function injectFaults(cluster, workload, seed, endMs, faultNames) {
     return destination;
   };
   const disruptNode = (node) => drawElement([() => restartNodes([node], "SIGKILL"), () => cluster.pauseNodes([node], drawDurationMs()), () => blockProxies(listProxiesOf(node), drawDurationMs())])();
+  /** Lets the node run a fifth of the time, for long enough to lose its objects or leaderships. */
+  const throttleNode = async (node) => {
+    for (const endMs = Date.now() + 15_000; Date.now() < endMs; await sleep(20)) await cluster.pauseNodes([node], 80);
+  };
   const getDataDirectory = (store) => `${cluster.directory}/${store.name}`;
   const restartStore = async (store, changeDirectory) => {
     await cluster.waitUntilReady(cluster.stores);
@@ -143,6 +147,8 @@ export async function injectFaults(cluster, workload, seed, endMs, faultNames) {
     latency: [2, async () => cluster.proxies.forEach((proxy) => (proxy.delayMs = drawElement([0, 0, 0, 5, 30])))],
     "worker-pause": [3, () => cluster.pauseNodes([drawElement(cluster.workers)], drawDurationMs())],
     "leader-pause": [3, async () => cluster.pauseNodes([await findLeader()], drawDurationMs())],
+    "worker-slow": [1, () => throttleNode(drawElement(cluster.workers))],
+    "leader-slow": [1, async () => throttleNode(await findLeader())],
     "worker-kill": [1, () => restartNodes([drawElement(cluster.workers)], drawElement(["SIGKILL", "SIGTERM"]))],
     "leader-kill": [1, async () => restartNodes([await findLeader()], drawElement(["SIGKILL", "SIGTERM"]))],
     "store-kill-all": [0.3, () => restartNodes(cluster.stores, "SIGKILL")],

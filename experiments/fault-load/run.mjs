@@ -7,7 +7,7 @@ import { deployRelease, injectFaults, runOperatorActions } from "./faults.mjs";
 import { Workload } from "./workload.mjs";
 
 const defaults = { seed: 1, seconds: 120, rate: 30, stores: 3, workers: 2, gateways: 0, shards: 2, executors: 1 };
-const { values } = parseArgs({ options: { ...Object.fromEntries([...Object.keys(defaults), "faults", "upgrade-from"].map((name) => [name, { type: "string" }])), ...Object.fromEntries(["control", "bursts", "keys", "large", "resize", "keep"].map((name) => [name, { type: "boolean" }])) } });
+const { values } = parseArgs({ options: { ...Object.fromEntries([...Object.keys(defaults), "faults", "upgrade-from"].map((name) => [name, { type: "string" }])), ...Object.fromEntries(["control", "bursts", "keys", "large", "resize", "volatile", "keep"].map((name) => [name, { type: "boolean" }])) } });
 const { seed, seconds, rate, stores, workers, gateways, shards, executors } = Object.fromEntries(Object.entries(defaults).map(([name, value]) => [name, Number(values[name] ?? value)]));
 const cluster = new Cluster({ storeCount: stores, workerCount: workers, gatewayCount: gateways, shardCount: shards, executorCount: executors, hasProxies: true });
 cluster.launcher = values["upgrade-from"] ?? cluster.launcher;
@@ -70,6 +70,9 @@ try {
   console.log(`reads ${countValues(record.reads.map((read) => read.body.code ?? "ok"))}, events ${countValues(record.subscriptions.flatMap(({ blocks }) => blocks.map((block) => block.name ?? "position")))}`);
   console.log(`${Object.values(record.finalObjects).reduce((sum, object) => sum + object.state.log.length, 0)} effects, ${record.deployments.length} deployments, ${record.faults.length} faults ${countValues(record.faults.map((fault) => fault.name))}`);
   console.log(`moves ${countValues(record.moves)}, view updates ${countValues(record.watches.flatMap(({ updates }) => updates.map(({ isSnapshot }) => (isSnapshot ? "snapshot" : "patch"))))}`);
+  for (const { objectId, sender, sentCount, incarnations, incarnationsBySignal } of record.volatileWatches.slice(0, 3)) {
+    console.log(`${objectId}: ${Object.keys(incarnationsBySignal).filter((signal) => signal.startsWith(`${sender}/`)).length} of ${sentCount} signals shown, ${incarnations.length} incarnations`);
+  }
   const logErrors = cluster.listLogErrors();
   console.log(`${logErrors.length} error lines in the node logs`);
   logErrors.slice(0, 5).forEach((line) => console.log("  " + line.slice(0, 500)));

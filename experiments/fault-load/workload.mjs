@@ -32,9 +32,10 @@ export class Workload {
   lastId = 0;
   isStopped = false;
 
-  constructor(cluster, seed, { bursts: hasBursts, keys: hasPartitionKeys, large: hasLargeStates, "upgrade-from": earlierLauncher }) {
+  constructor(cluster, seed, { bursts: hasBursts, keys: hasPartitionKeys, large: hasLargeStates, volatile: hasVolatile = false, "upgrade-from": earlierLauncher }) {
     Object.assign(this, { cluster, hasBursts, hasPartitionKeys, hasLargeStates, isUpgrade: Boolean(earlierLauncher), random: createRandom(seed) });
     this.record.objectIds.push(...this.clocks);
+    Object.assign(this.record, { hasVolatile, volatileWatches: [] });
   }
 
   /** Replaces the target objects, so that the earlier ones go idle with pending timers. */
@@ -49,6 +50,25 @@ export class Workload {
     this.items = items;
     for (const id of cells.slice(0, 2)) this.subscribeToObject(id);
     if (!this.isUpgrade) for (const id of [...cells.slice(0, 3), items[0], this.clocks[number % 4]]) for (const view of ["summary", "containers"]) this.watchView(id, view);
+    if (this.record.hasVolatile) for (const id of [cells[0], cells[5], this.clocks[number % 4]]) this.sendSignals(id);
+  }
+
+  /** Sends numbered signals, and records which incarnation of the volatile state has shown each. */
+  async sendSignals(objectId) {
+    const urls = this.cluster.endpoints.map((node) => `http://127.0.0.1:${node.port}`);
+    const client = new LeaseholdClient({ urls, token: this.cluster.token, timeoutMs: 120_000, onSignalError() {} });
+    const sender = this.createId();
+    const watch = { objectId, sender, incarnations: [], incarnationsBySignal: {}, observations: {}, violations: [], sentCount: 0 };
+    this.record.volatileWatches.push(watch);
+    const onChange = ({ incarnation, recent, numbers, seen, violations }) => {
+      if (watch.incarnations.at(-1)?.incarnation !== incarnation) watch.incarnations.push({ incarnation, time: new Date().toISOString() });
+      for (const signal of recent) watch.incarnationsBySignal[signal] = [...new Set([...(watch.incarnationsBySignal[signal] ?? []), incarnation])];
+      for (const observation of Object.values(seen)) watch.observations[JSON.stringify(observation)] ??= performance.now();
+      Object.assign(watch, { violations: [...new Set([...watch.violations, ...violations])], shownNumber: numbers[sender] });
+    };
+    const onError = (error) => (watch.error = `${error.code}: ${error.message}`);
+    client.watch(objectId, "live", {}, { onChange, onError }).catch(onError);
+    for (; !this.isStopped; await sleep(50)) client.signal(objectId, "count", { sender, number: ++watch.sentCount });
   }
 
   /** Records the version and log of each value, and keeps the latest value whole. */

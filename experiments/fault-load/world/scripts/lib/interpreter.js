@@ -1,6 +1,6 @@
 // Every type runs programs of steps that the load generates. Order violations are recorded in state.violations.
 import { refuse } from "leasehold";
-import { RELEASE, STATE_VERSION } from "./release.js";
+import { HAS_VOLATILE, RELEASE, STATE_VERSION } from "./release.js";
 
 export function appendToken(ctx, token) {
   const state = ctx.state;
@@ -9,6 +9,7 @@ export function appendToken(ctx, token) {
   for (let index = 0; index < token.length; index++) hash = (Math.imul(hash, 31) + token.charCodeAt(index)) | 0;
   state.hash = hash;
   ctx.emit("appended", { count: state.log.length, token });
+  if (HAS_VOLATILE) ctx.signal([...new Set([ctx.id, "clock/a"])], "observe", { id: ctx.id, count: state.log.length, hash });
 }
 
 export function reportViolation(ctx, text) {
@@ -167,3 +168,20 @@ export const definition = {
     },
   },
 };
+
+if (HAS_VOLATILE) {
+  definition.initVolatile = () => ({ incarnation: `${STATE_VERSION}/${Math.random()}`, recent: [], numbers: {}, seen: {}, violations: [] });
+  definition.signals = {
+    count({ volatile }, { sender, number }) {
+      if (number <= (volatile.numbers[sender] ?? 0) && volatile.violations.length < 5) volatile.violations.push(`signal ${number} of ${sender} followed ${volatile.numbers[sender]}`);
+      volatile.numbers[sender] = number;
+      volatile.recent = [...volatile.recent.slice(-9), `${sender}/${number}`];
+    },
+    observe({ volatile }, observation) {
+      const previous = volatile.seen[observation.id];
+      if (observation.count <= previous?.count && volatile.violations.length < 5) volatile.violations.push(`ctx.signal ${observation.count} of ${observation.id} followed ${previous.count}`);
+      volatile.seen[observation.id] = observation;
+    },
+  };
+  definition.views.live = (ctx) => ctx.volatile;
+}

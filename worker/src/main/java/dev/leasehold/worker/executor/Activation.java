@@ -306,6 +306,14 @@ final class Activation extends SchedulerEntry {
     return getLog().getExchanges().isLocked();
   }
 
+  /**
+   * Returns whether the state is that of an undecided creation. Under any other lock it is
+   * committed, so views, signals and frames may read it.
+   */
+  boolean hasProvisionalState() {
+    return !exists() && isLocked();
+  }
+
   boolean isDestructionPending() {
     return getLog().getExchanges().isDestructionPending();
   }

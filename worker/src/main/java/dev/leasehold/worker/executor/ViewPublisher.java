@@ -68,8 +68,8 @@ final class ViewPublisher {
 
   /** Runs a round if one is due, and plans the next. Requires that a turn could run. */
   void publishUpdates(Activation activation, ObjectWatches watches) {
-    // A lock covers provisional state. The turn that ends it is followed by another call.
-    if (!watches.hasWork() || activation.isLocked()) {
+    // The turn that decides a provisional state is followed by another call.
+    if (!watches.hasWork() || activation.hasProvisionalState()) {
       return;
     }
     if (watches.pacer.getDelayNanos(clock.getNanoTime()) == 0) {

@@ -157,7 +157,7 @@ final class VolatileRunner {
         });
     releaseOutputs(activation, object);
     if ((object.isFrameDue || !object.inbox.isEmpty())
-        && !activation.isLocked()
+        && !activation.hasProvisionalState()
         && !object.gate.isFull()) {
       scheduler.scheduleVolatileWork(activation);
     }
@@ -178,9 +178,9 @@ final class VolatileRunner {
         : type.volatileBinding;
   }
 
-  /** A lock covers provisional state. The turn that ends it is followed by {@link #endVisit}. */
+  /** The turn that decides a provisional state is followed by {@link #endVisit}. */
   private static boolean canRun(Activation activation, VolatileObject object) {
-    return activation.registration.canRunTurns() && !activation.isLocked() && !object.gate.isFull();
+    return activation.registration.canRunTurns() && !activation.hasProvisionalState() && !object.gate.isFull();
   }
 
   private static boolean needsFrame(
