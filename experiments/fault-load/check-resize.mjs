@@ -30,7 +30,10 @@ export default defineObject({
     collect(ctx, { from, count }) { for (let index = 0; index < count; index++) ctx.call(from, "getText", 1e6).then(() => ctx.state.points++); },
     add: (ctx, amount) => (ctx.state.points += amount),
     pay: async (ctx, to) => void (await ctx.exchange(() => ({ calls: [{ object: to, method: "add", args: 1 }], commit: () => ctx.state.points-- }))),
+    transfer: async (ctx, [from, to]) => void (await ctx.exchange(() => ({ calls: [{ object: from, method: "add", args: -1 }, { object: to, method: "add", args: 1 }] }))),
+    sum: async (ctx, ids) => (await ctx.exchange(() => ({ calls: ids.map((object) => ({ object, method: "add", args: 0 })), commit: (points) => points.reduce((sum, value) => sum + value) }))).result,
   },
+  views: { points: (ctx) => ctx.state.points },
   playerAccess: { note: "self" },
 });`;
 
@@ -207,6 +210,44 @@ const cases = {
       assert.equal(accounts.length, ids.length);
       assert.equal(accounts.reduce((sum, { state }) => sum + state.points, 0), 0, `sum at ${fraction}`);
     }
+  },
+
+  async "object restore amid transactions"() {
+    const [ids, payers] = [createIds("reverted", 12), createIds("payer", 6)];
+    const items = ids.map((id) => `${id}-item`);
+    await callAll(ids, "create", (id) => `${id}-item`);
+    const archive = `${directory}/revert-archive`;
+    const follower = spawn(LAUNCHER, ["backup", archive, "--follow", "--interval", "1s"], { env: environment, stdio: "ignore" });
+    const watchedPoints = {};
+    for (const id of ids) await client.watch(id, "points", {}, { onChange: (points) => (watchedPoints[id] = points) });
+    let isLoading = true;
+    const [times, sums] = [[], []];
+    const repeat = async (action) => { while (isLoading) await action(); };
+    const drawPair = (index = Math.floor(Math.random() * 12)) => [ids[index], ids[(index + 1 + Math.floor(Math.random() * 11)) % 12]];
+    const loads = [...payers.map((payer) => repeat(() => cluster.callUntilSuccess(payer, "transfer", drawPair()))), repeat(async () => sums.push(await cluster.callUntilSuccess("hero/auditor", "sum", ids)))];
+    const restoreAt = (time) => runCommand("object", "restore", ...ids, "--at", `${time}`, "--archive", archive);
+    try {
+      await waitUntil("the first cut", 60_000, () => runCommand("inspect", ids[0], "--at", "latest", "--archive", archive).catch(() => false));
+      for (; times.length < 8; await sleep(1000)) times.push(Math.ceil(Date.now() / 1000));
+      loads.push(repeat(replaceShards));
+      for (const [index, time] of times.entries()) {
+        await callAll([items[index]], "destroy");
+        const store = cluster.stores[index % 3];
+        await Promise.all([restoreAt(time), index % 3 === 2 && sleep(1500).then(() => cluster.stopNode(store)).then(() => cluster.startNode(store))]);
+        assert.equal((await inspectObject(items[index])).holder, ids[index]);
+      }
+    } finally {
+      isLoading = false;
+      await Promise.all(loads).finally(() => follower.kill("SIGKILL"));
+    }
+    console.log(`  sums read: ${sums.length}`);
+    assert.deepEqual([...new Set(sums)], [0]);
+    await restoreAt(times[0]);
+    const points = Object.fromEntries(await Promise.all(ids.map(async (id) => [id, (await inspectObject(id)).state.points])));
+    assert.equal(Object.values(points).reduce((sum, value) => sum + value), 0);
+    await sleep(1000);
+    assert.deepEqual(watchedPoints, points);
+    await runCommand("audit");
   },
 
   async "backup, import and migration during a change"() {

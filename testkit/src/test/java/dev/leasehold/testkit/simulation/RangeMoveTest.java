@@ -36,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * What a range move must preserve, and the races that {@link MoveMutationTest} plants defects for.
@@ -414,6 +415,36 @@ class RangeMoveTest extends RangeMoveTestBase {
         .as("bytes since the hold")
         .isLessThan(500_000);
     assertThat(callMethod(OBJECT_ID, "read", "null").path("c").asText()).hasSize(900_000);
+  }
+
+  @Test
+  void movesAnObjectWithALargeBacklog() {
+    moveWithBacklog(20);
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/0.5.0/scale-out.md", withExceptions = AssertionError.class)
+  void movesAnObjectWithABacklogAboveTheLimitOfASlice() {
+    moveWithBacklog(40);
+  }
+
+  /** Moves a quarantined object for which {@code responseCount} responses of 1 MB wait. */
+  private void moveWithBacklog(int responseCount) {
+    cluster.submitCall(
+        OBJECT_ID,
+        "requestTexts",
+        "[\"%s\",%d]".formatted(STREAMING_IDS.getLast(), responseCount));
+    cluster.runFor(Duration.ofMillis(700));
+    cluster.sendRequest(
+        SOURCE, new ShardRequest.SetQuarantine(OBJECT_ID, Quarantine.createManual("backlog")));
+    cluster.runFor(Duration.ofSeconds(3));
+
+    assertThat(moveRange().failure()).isNull();
+
+    cluster.sendRequest(DESTINATION, new ShardRequest.SetQuarantine(OBJECT_ID, null));
+    cluster.waitUntilIdle();
+    assertThat(callMethod(OBJECT_ID, "read", "null").path("count").asInt())
+        .isEqualTo(responseCount);
   }
 
   @Test

@@ -86,6 +86,10 @@ abstract class RangeMoveTestBase {
           grow(ctx, key) {
             ctx.state[key] = key.repeat(900000);
           },
+          requestTexts(ctx, [target, count]) {
+            for (let index = 0; index < count; index++) ctx.call(target, "getText").then(() => ctx.state.count++);
+          },
+          getText: (ctx) => ctx.sleep(1000).then(() => "x".repeat(1000000)),
           sendFailure: (ctx, target) => ctx.send(target, "fail"),
           fail() {
             throw new Error("expected");

@@ -1,0 +1,25 @@
+# Bugs found by the independent check of range moves, signals and restores
+
+[The review](../../reviews/independent-check-of-scale-out.md) has the runs.
+
+## One object's backlog stops every change of the shards (open)
+
+**Found by** `check-resize.mjs`: 40 responses of 1 MB waited for a quarantined object, and `shard add` stayed at 0%.
+
+**Cause.** One command forwards the unconsumed messages of a slice, so `MovedMessages` limits them to 32 MiB. The control group retries the same range.
+
+**Possible fix.** Copy the messages in pages before the hold, as the logs are.
+
+## Contending transactions starved views, signals and frames
+
+**Found by** reading `VolatileRunner` together with the locks. `ContendedLockTest` reproduced it.
+
+**Cause.** All three waited until the object had no lock. With a queue of transactions, the turn that ends one lock begins the next.
+
+**Fix.** A called object's prepared changes are outside its state, so only a provisional state stops them (`Activation.hasProvisionalState`).
+
+## A sender's move reordered its signals
+
+**Found by** `run.mjs --volatile --resize --faults latency`, seed 305: signal 137 of an object ran after its signal 141.
+
+**Cause.** Signals that have passed the commit gate wait in the route of the sender's worker. The next owner has a route of its own.
