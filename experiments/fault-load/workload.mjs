@@ -56,7 +56,10 @@ export class Workload {
   /** Sends numbered signals, and records which incarnation of the volatile state has shown each. */
   async sendSignals(objectId) {
     const urls = this.cluster.endpoints.map((node) => `http://127.0.0.1:${node.port}`);
-    const client = new LeaseholdClient({ urls, token: this.cluster.token, timeoutMs: 120_000, onSignalError() {} });
+    // Order holds within one connection. Signals that wait for a connection belong to the next one.
+    let [connectionNumber, wasConnected] = [0, false];
+    const onStatus = ({ connected }) => ([connectionNumber, wasConnected] = [connectionNumber + (wasConnected ? 1 : 0), connected]);
+    const client = new LeaseholdClient({ urls, token: this.cluster.token, timeoutMs: 120_000, onStatus, onSignalError() {} });
     const sender = this.createId();
     const watch = { objectId, sender, incarnations: [], incarnationsBySignal: {}, observations: {}, violations: [], sentCount: 0 };
     this.record.volatileWatches.push(watch);
@@ -64,11 +67,11 @@ export class Workload {
       if (watch.incarnations.at(-1)?.incarnation !== incarnation) watch.incarnations.push({ incarnation, time: new Date().toISOString() });
       for (const signal of recent) watch.incarnationsBySignal[signal] = [...new Set([...(watch.incarnationsBySignal[signal] ?? []), incarnation])];
       for (const observation of Object.values(seen)) watch.observations[JSON.stringify(observation)] ??= performance.now();
-      Object.assign(watch, { violations: [...new Set([...watch.violations, ...violations])], shownNumber: numbers[sender] });
+      Object.assign(watch, { violations: [...new Set([...watch.violations, ...violations])], shownNumber: numbers[`${sender}/${connectionNumber}`] });
     };
     const onError = (error) => (watch.error = `${error.code}: ${error.message}`);
     client.watch(objectId, "live", {}, { onChange, onError }).catch(onError);
-    for (; !this.isStopped; await sleep(50)) client.signal(objectId, "count", { sender, number: ++watch.sentCount });
+    for (; !this.isStopped; await sleep(50)) client.signal(objectId, "count", { sender, connectionNumber, number: ++watch.sentCount });
   }
 
   /** Records the version and log of each value, and keeps the latest value whole. */

@@ -23,13 +23,30 @@ Not checked: the times of failovers and of a move's pause, the quality of placem
 
 ## Runs
 
-RUNS
+| Seeds of `run.mjs` | Writes | Faults | Changes of the shards | Result |
+|---|---|---|---|---|
+| 301 to 304, with `--resize`; gateways, partition keys, large states and bursts | 23,672 | 144 | 157 | No violation |
+| 305 to 307, also with `--volatile`; 307 has five store nodes | 14,759 | 139 | 116 | Reordered signals in each, and no other violation |
+
+The first runs of 305 and 306 reported violations of the check's own making: its world named one target twice in `ctx.signal`. In 307 it required order across a client's connections, which is not promised;
+it now numbers them.
+
+| Other run | Result |
+|---|---|
+| `tests/independent-check`, full, seed 41, with range moves | No violation; it rejected all 77 corruptions of its record |
+| `check-resize.mjs` | Seven cases pass. The one with a backlog of 40 MB fails |
 
 ## Findings
 
 [scale-out.md](../bugs/0.5.0/scale-out.md) has the causes.
 
-FINDINGS
+| Finding | State |
+|---|---|
+| Contending transactions starved an object's views, signals and frames | Fixed; `ContendedLockTest` |
+| Over 32 MiB of messages for one object stop every change of the shards | [Open](../../docs/known-issues.md) |
+| An object's signals can be reordered when it moves | [Open](../../docs/known-issues.md) |
+| After a client has left a stalled gateway, that gateway can still deliver its signals, 8 s late and after newer ones | No promise is broken. volatile-state.md now says so |
+| About a fifth of the requests to move an object got status 503 during continuous changes of the shards, with no fault but latency | Not investigated |
 
 The model also read the code of range moves, the commit gate and direct routes, standbys, the archive's journal, `object restore` and queries across shards.
 
@@ -48,5 +65,5 @@ Read from their diffs.
 | `TickCreditTest`, `TickThrottlingTest` | Yes. Their old workload relied on the behavior that was fixed |
 | `RecoveredSessionTest` | Its wait establishes the premise, but an attachment that is resent after a recovery is no longer covered |
 | `SimulatedBackup.checkCut` | Yes without moves. It skips the bounds of a channel whose shard ID was reused |
-| `TimeShareTest` | Its expected failure moved from a tenfold to a twentyfold overload. No passing test keeps the tenfold case |
+| `TimeShareTest` | Its expected failure moved from a tenfold to a twentyfold overload, which dropped the tenfold case. That case is back |
 | `VolatileStateTest.appliesAccessOfReleaseThatGatewayHasNotLoaded` | No: it now waits until the worker has the new `playerAccess`. volatile-state.md states that window |

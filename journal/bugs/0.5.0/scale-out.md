@@ -18,8 +18,11 @@
 
 **Fix.** A called object's prepared changes are outside its state, so only a provisional state stops them (`Activation.hasProvisionalState`).
 
-## A sender's move reordered its signals
+## A sender's move reorders its signals (open)
 
 **Found by** `run.mjs --volatile --resize --faults latency`, seed 305: signal 137 of an object ran after its signal 141.
 
 **Cause.** Signals that have passed the commit gate wait in the route of the sender's worker. The next owner has a route of its own.
+
+**Possible fixes.** The receiver drops a signal whose sender's epoch is below the last that it has seen, which turns the reordering into a loss. Or receivers acknowledge signals,
+and the unacknowledged ones move with their sender.

@@ -172,9 +172,10 @@ export const definition = {
 if (HAS_VOLATILE) {
   definition.initVolatile = () => ({ incarnation: `${STATE_VERSION}/${Math.random()}`, recent: [], numbers: {}, seen: {}, violations: [] });
   definition.signals = {
-    count({ volatile }, { sender, number }) {
-      if (number <= (volatile.numbers[sender] ?? 0) && volatile.violations.length < 5) volatile.violations.push(`signal ${number} of ${sender} followed ${volatile.numbers[sender]}`);
-      volatile.numbers[sender] = number;
+    count({ volatile }, { sender, connectionNumber, number }) {
+      const connection = `${sender}/${connectionNumber}`;
+      if (number <= (volatile.numbers[connection] ?? 0) && volatile.violations.length < 5) volatile.violations.push(`signal ${number} of ${connection} followed ${volatile.numbers[connection]}`);
+      volatile.numbers[connection] = number;
       volatile.recent = [...volatile.recent.slice(-9), `${sender}/${number}`];
     },
     observe({ volatile }, observation) {

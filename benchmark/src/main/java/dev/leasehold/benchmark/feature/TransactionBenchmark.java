@@ -1,9 +1,5 @@
 package dev.leasehold.benchmark.feature;
 
-import dev.leasehold.client.LeaseholdClient;
-import java.util.ArrayList;
-import java.net.URI;
-import java.util.concurrent.ThreadLocalRandom;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.benchmark.access.ClusterApi;
 import dev.leasehold.benchmark.access.TargetCluster;
@@ -11,21 +7,25 @@ import dev.leasehold.benchmark.load.Parallel;
 import dev.leasehold.benchmark.load.Violations;
 import dev.leasehold.benchmark.measure.ClusterSampler;
 import dev.leasehold.benchmark.workload.ScriptResources;
+import dev.leasehold.client.LeaseholdClient;
 import java.io.IOException;
+import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
- * Payments of plain state between accounts, one transaction per WebSocket call. A failed call ends the run, and any
- * final balance other than that of the acknowledged payments, is a violation.
+ * Payments of plain state between accounts, one transaction per WebSocket call. A failed call ends
+ * the run, and any final balance other than that of the acknowledged payments, is a violation.
  */
 public final class TransactionBenchmark {
   /** A group of measurements. */
@@ -97,9 +97,7 @@ public final class TransactionBenchmark {
 
   private OperationReport runScenarios() {
     Parallel.forEachIndex(
-        options.accountCount(),
-        SETUP_CONCURRENCY,
-        index -> callAccount(index, "open", Map.of()));
+        options.accountCount(), SETUP_CONCURRENCY, index -> callAccount(index, "open", Map.of()));
     List<Integer> contention = List.of(options.contenderCount());
     for (Scenario scenario : options.scenarios()) {
       switch (scenario) {

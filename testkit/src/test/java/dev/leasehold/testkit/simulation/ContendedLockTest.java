@@ -36,7 +36,8 @@ class ContendedLockTest extends SignalTestBase {
     Watcher counts = watchView("counts");
     IntStream.range(0, 8).forEach(index -> callMethod("box/other-" + index, "add", "{}"));
     IntStream.range(0, 8)
-        .forEach(index -> callMethod("box/payer-" + index, "payForever", "'box/other-" + index + "'"));
+        .forEach(
+            index -> callMethod("box/payer-" + index, "payForever", "'box/other-" + index + "'"));
     runMillis(200);
     int startPoints = points.updates.getLast().value().asInt();
     int startFrameCount = counts.updates.getLast().value().path("frameCount").asInt();

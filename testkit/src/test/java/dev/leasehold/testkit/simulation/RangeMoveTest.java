@@ -431,9 +431,7 @@ class RangeMoveTest extends RangeMoveTestBase {
   /** Moves a quarantined object for which {@code responseCount} responses of 1 MB wait. */
   private void moveWithBacklog(int responseCount) {
     cluster.submitCall(
-        OBJECT_ID,
-        "requestTexts",
-        "[\"%s\",%d]".formatted(STREAMING_IDS.getLast(), responseCount));
+        OBJECT_ID, "requestTexts", "[\"%s\",%d]".formatted(STREAMING_IDS.getLast(), responseCount));
     cluster.runFor(Duration.ofMillis(700));
     cluster.sendRequest(
         SOURCE, new ShardRequest.SetQuarantine(OBJECT_ID, Quarantine.createManual("backlog")));

@@ -231,6 +231,13 @@ class TimeShareTest extends ScriptedClusterTestBase {
   }
 
   @Test
+  void tenfoldOverloadByChainsOfAnotherExecutorFailsNoOtherMethod() {
+    assertThat(runRemoteChains(Duration.ofMillis(4), 3_000))
+        .map(this::awaitOutcome)
+        .containsOnly("null");
+  }
+
+  @Test
   @ExpectedToFail(value = "journal/bugs/0.4.0/execution.md", withExceptions = AssertionError.class)
   void twentyfoldOverloadByChainsOfAnotherExecutorFailsNoOtherMethod() {
     assertThat(runRemoteChains(Duration.ofMillis(2), 3_000))

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Signals, frames, and what durable handlers and views see of the volatile state. */
 class VolatileStateTest extends SignalTestBase {
@@ -337,6 +338,29 @@ class VolatileStateTest extends SignalTestBase {
 
     assertThat(notes.getValue()).isEqualTo(sent.toString().replace(" ", ""));
     assertThat(refusals).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/0.5.0/scale-out.md", withExceptions = AssertionError.class)
+  void keepsOrderOfSignalsWhoseSenderMoves() {
+    cluster.sendRequest(0, new ShardRequest.MoveObject("box/1", "worker-2"));
+    cluster.sendRequest(0, new ShardRequest.MoveObject("box/2", "worker-0"));
+    runMillis(200);
+    Watcher notes = watchView("notes");
+    sendSignal("box/2", "relay", "{'to':'box/1','text':1}", "service");
+    runMillis(200);
+    var delayedLink = List.of(new SimulatedNetwork.Direction("worker-0", "worker-2"));
+    cluster.network.block(delayedLink);
+
+    sendSignal("box/2", "relay", "{'to':'box/1','text':2}", "service");
+    runMillis(100);
+    cluster.sendRequest(0, new ShardRequest.MoveObject("box/2", "worker-1"));
+    sendSignal("box/2", "relay", "{'to':'box/1','text':3}", "service");
+    runMillis(200);
+    cluster.network.unblock(delayedLink);
+    runMillis(1000);
+
+    assertThat(notes.getValue()).isEqualTo("[1,2,3]");
   }
 
   @Test

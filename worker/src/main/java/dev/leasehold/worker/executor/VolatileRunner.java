@@ -180,7 +180,9 @@ final class VolatileRunner {
 
   /** The turn that decides a provisional state is followed by {@link #endVisit}. */
   private static boolean canRun(Activation activation, VolatileObject object) {
-    return activation.registration.canRunTurns() && !activation.hasProvisionalState() && !object.gate.isFull();
+    return activation.registration.canRunTurns()
+        && !activation.hasProvisionalState()
+        && !object.gate.isFull();
   }
 
   private static boolean needsFrame(
