@@ -92,6 +92,7 @@ public final class ObjectRestorer {
       throws IOException, InterruptedException {
     long deadlineMillis = clockMillis.getAsLong() + TIMEOUT_MILLIS;
     while (true) {
+      long startMillis = clockMillis.getAsLong();
       try {
         RestorationPlanner.Plan plan =
             new RestorationPlanner(cut, world, giverIds).createPlan(new LinkedHashSet<>(objectIds));
@@ -106,7 +107,9 @@ public final class ObjectRestorer {
                   .formatted(TIMEOUT_MILLIS / 1000, error.getMessage()),
               error);
         }
-        sleeper.sleepFor(random.nextInt(MAX_RETRY_DELAY_MILLIS));
+        // An attempt may have locked the objects, so they get as long to run.
+        sleeper.sleepFor(
+            clockMillis.getAsLong() - startMillis + random.nextInt(MAX_RETRY_DELAY_MILLIS));
       }
     }
   }

@@ -1,5 +1,7 @@
 package dev.leasehold.object.exchange;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.leasehold.object.exchange.Exchange.Kind;
 import dev.leasehold.object.exchange.Exchange.Phase;
 import dev.leasehold.object.exchange.ExchangeChange.AddPin;
@@ -136,6 +138,14 @@ final class Initiator {
     }
     switch (vote) {
       case ExchangeMessage.Reserved reserved -> handleReserved(exchange, sender, reserved);
+      case ExchangeMessage.Refused refused
+          when Restorations.shouldAskAgain(exchange, refused, host.getWallTimeMillis()) ->
+          participant.sendStep(
+              sender,
+              createReserve(
+                  exchange,
+                  requireNonNull(Plans.splitByParticipant(exchange.legs).get(sender)),
+                  List.of()));
       case ExchangeMessage.Refused refused ->
           handleRefused(exchange, refused.failure().toFailure());
       case ExchangeMessage.Conflict _ -> cancelUntilRetry(exchange);

@@ -15,7 +15,20 @@ import org.jspecify.annotations.Nullable;
  * It runs no hook, because the archived state already reflects the archived assets.
  */
 final class Restorations {
+  private static final long MAX_WAIT_MILLIS = 2_000;
+
   private Restorations() {}
+
+  /**
+   * Returns whether the initiator of a restore asks a busy object again, while the others stay
+   * locked. Many objects are never idle at once. The wait is short, because the object's handler
+   * may await a locked one.
+   */
+  static boolean shouldAskAgain(Exchange exchange, ExchangeMessage.Refused vote, long nowMillis) {
+    return exchange.request.kind() == Exchange.Kind.RESTORE
+        && "busy".equals(vote.failure().reason())
+        && Math.abs(nowMillis - exchange.getId().startTimeMillis()) < MAX_WAIT_MILLIS;
+  }
 
   /** Returns the restoration in one participant's {@code share}, or null. */
   static ObjectLeg.@Nullable Restoration findRestoration(Legs share) {
@@ -46,8 +59,7 @@ final class Restorations {
     if (revival != null && (!host.isDestroyed() || ledger.getMoveCount() >= revival.moveCount())) {
       return Refusals.alreadyExists(leg.item());
     }
-    // A handler would keep references into the replaced state. To wait for it could deadlock,
-    // because it may await an object that this exchange has locked.
+    // A handler would keep references into the replaced state.
     if (host.getSuspendedHandlerCount() > 0
         || !state.getExchanges().isEmpty()
         || state.peekHook() != null

@@ -216,6 +216,22 @@ class ObjectRestoreTest {
   }
 
   @Test
+  void restoresManyObjectsOfWhichSomeAlwaysHaveAnOpenTick() throws Exception {
+    deployMembers("tickIntervalMs: 500, async tick(ctx) { await ctx.sleep(100); },");
+    String[] objectIds =
+        IntStream.range(0, 60).mapToObj(index -> "box/" + index).toArray(String[]::new);
+    for (String objectId : objectIds) {
+      callMethod(objectId, "mint", "1");
+    }
+    archiveCut();
+    callMethod("box/7", "mint", "1");
+
+    restoreObjects(Set.of(), false, objectIds);
+
+    assertThat(describeObject("box/7")).contains("gold 1,");
+  }
+
+  @Test
   void migratesTheArchivedStateToTheActiveRelease() throws Exception {
     callMethod("box/ann", "mint", "1");
     archiveCut();
@@ -321,7 +337,19 @@ class ObjectRestoreTest {
       archiveCut();
       startTrades(players, random, /* destroysItems= */ true);
       liveObjects.beforeExchange = () -> startTrades(players, random, /* destroysItems= */ true);
-      restoreObjects(Set.of(), false, players);
+      try {
+        restoreObjects(Set.of(), false, players);
+      } catch (IOException error) {
+        // Overlapping faults can outlast the command. Its exchange must end once they do.
+        assertThat(error).hasMessageContaining("its outcome is unknown");
+        faults.stop();
+        cluster.runFor(Duration.ofSeconds(5));
+        cluster.waitUntilIdle();
+        assertThat(auditWorld().violations()).isEmpty();
+        restoreObjects(Set.of(), false, players);
+        faults = new FaultInjector(cluster, new ArrayList<>(), () -> {});
+        faults.start();
+      }
       AuditReport report = auditWorld();
       assertThat(report.violations()).isEmpty();
       assertThat(report.balances().get("gold")).isEqualTo(400);
