@@ -22,14 +22,22 @@ import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Scenarios that add two shards under load, and then remove the two oldest. */
+/** Scenarios that add two shards under load, and remove two, repeatedly. */
 final class ResizeScenarios {
   private static final int CHANGED_SHARD_COUNT = 2;
-  private static final int FAULT_ROUND_COUNT = 2;
-  private static final int FAULTS_PER_CHANGE = 2;
+  
+  /** The second addition reuses the IDs of the first. */
+  private static final List<Change> CHANGES = List.of(Change.ADD, Change.REMOVE_NEWEST, Change.ADD, Change.REMOVE_OLDEST);
+
+  /** A move of these few objects can end between two polls. */
+  private static final int MAX_MISSED_MOVE_COUNT = 2;
+
+
   private static final Pattern MOVE = Pattern.compile("from shard (\\d+) to shard (\\d+)");
 
-  private enum Kind {
+  private enum Change { ADD, REMOVE_NEWEST, REMOVE_OLDEST }
+
+private enum Kind {
     KILL_SOURCE_LEADER,
     KILL_DESTINATION_LEADER,
     KILL_CONTROL_LEADER,
@@ -55,12 +63,8 @@ final class ResizeScenarios {
   void resizeCluster() throws Exception {
     run.startLoad(run.createMixedOptions(/* usesShortTimeouts= */ false)).startChains(2, 8);
     run.writeAllCounters();
-    for (boolean isAddition : List.of(true, false)) {
-      run.runFault(
-          isAddition ? "add-shards" : "remove-shards",
-          "all",
-          () -> {
-            startChange(isAddition);
+    for (Change change : CHANGES) {
+      run.runFault(change == Change.ADD ? "add-shards" : "remove-shards", "all", () -> { startChange(change);
             run.deployNextRevision();
             Liveness.waitUntil(
                 "the change of shards has ended",
@@ -75,42 +79,39 @@ final class ResizeScenarios {
     MaintenanceScenarios.requireNoFailedAttempt(run.finishAndCheck());
   }
 
-  /** Each kind of fault occurs once, and the changes must end without a further request. */
+  /** Each change meets another kind of fault, and must end without a further request. */
   void resizeUnderFaults() throws Exception {
     run.startLoad(run.createMixedOptions(/* usesShortTimeouts= */ true)).startChains(2, 8);
     run.writeAllCounters();
     List<Kind> kinds = new ArrayList<>(List.of(Kind.values()));
     Collections.shuffle(kinds, random);
-    for (int change = 0; change < 2 * FAULT_ROUND_COUNT; change++) {
-      startChange(/* isAddition= */ change % 2 == 0);
-      for (int count = 0; count < FAULTS_PER_CHANGE; count++) {
-        injectFault(kinds.removeLast());
-        run.restoreAllNodes();
-      }
+    for (int index = 0; index < kinds.size(); index++) {
+      JsonNode status = run.cluster.fetchCompleteStatus();
+      startChange(CHANGES.get(index % CHANGES.size()));
+      injectFault(kinds.get(index), status);
+      run.restoreAllNodes();
       Liveness.waitUntil("the change of shards has ended", () -> !isResizing(fetchChange()));
       requireCompleteListing();
       run.writeAllCounters();
     }
     run.printLine(faultCountDuringMoves + " faults followed the start of a move");
-    require(faultCountDuringMoves >= 2 * FAULT_ROUND_COUNT, "too few faults met a move");
+    require(faultCountDuringMoves >= kinds.size() - MAX_MISSED_MOVE_COUNT, "too few faults met a move");
     requireOnlyCurrentReplicas();
     run.finishAndCheck();
   }
 
-  private void startChange(boolean isAddition) throws Exception {
+  private void startChange(Change kind) throws Exception {
     run.cluster.fetchCompleteStatus();
     List<Integer> shardIds = listShardIds();
-    JsonNode change =
-        isAddition
+    JsonNode change = kind == Change.ADD
             ? admin.post(
                 "/v1/admin/shards/add", Map.of("shardCount", shardIds.size() + CHANGED_SHARD_COUNT))
             : admin.post(
-                "/v1/admin/shards/remove", Map.of("ids", shardIds.subList(0, CHANGED_SHARD_COUNT)));
+                "/v1/admin/shards/remove", Map.of("ids", (kind == Change.REMOVE_OLDEST ? shardIds : shardIds.reversed()).subList(0, CHANGED_SHARD_COUNT)));
     run.printLine("changing the shards from " + shardIds + " to " + change.path("finalShards"));
   }
 
-  private void injectFault(Kind kind) throws Exception {
-    JsonNode status = run.cluster.fetchCompleteStatus();
+  private void injectFault(Kind kind, JsonNode status) throws Exception {
     List<String> moveShardIds = waitForMove();
     Thread.sleep(random.nextInt(400));
     String source = findLeader(status, moveShardIds.getFirst());
