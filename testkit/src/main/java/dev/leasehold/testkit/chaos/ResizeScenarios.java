@@ -25,19 +25,23 @@ import java.util.regex.Pattern;
 /** Scenarios that add two shards under load, and remove two, repeatedly. */
 final class ResizeScenarios {
   private static final int CHANGED_SHARD_COUNT = 2;
-  
+
   /** The second addition reuses the IDs of the first. */
-  private static final List<Change> CHANGES = List.of(Change.ADD, Change.REMOVE_NEWEST, Change.ADD, Change.REMOVE_OLDEST);
+  private static final List<Change> CHANGES =
+      List.of(Change.ADD, Change.REMOVE_NEWEST, Change.ADD, Change.REMOVE_OLDEST);
 
   /** A move of these few objects can end between two polls. */
   private static final int MAX_MISSED_MOVE_COUNT = 2;
 
-
   private static final Pattern MOVE = Pattern.compile("from shard (\\d+) to shard (\\d+)");
 
-  private enum Change { ADD, REMOVE_NEWEST, REMOVE_OLDEST }
+  private enum Change {
+    ADD,
+    REMOVE_NEWEST,
+    REMOVE_OLDEST
+  }
 
-private enum Kind {
+  private enum Kind {
     KILL_SOURCE_LEADER,
     KILL_DESTINATION_LEADER,
     KILL_CONTROL_LEADER,
@@ -64,7 +68,11 @@ private enum Kind {
     run.startLoad(run.createMixedOptions(/* usesShortTimeouts= */ false)).startChains(2, 8);
     run.writeAllCounters();
     for (Change change : CHANGES) {
-      run.runFault(change == Change.ADD ? "add-shards" : "remove-shards", "all", () -> { startChange(change);
+      run.runFault(
+          change == Change.ADD ? "add-shards" : "remove-shards",
+          "all",
+          () -> {
+            startChange(change);
             run.deployNextRevision();
             Liveness.waitUntil(
                 "the change of shards has ended",
@@ -95,7 +103,8 @@ private enum Kind {
       run.writeAllCounters();
     }
     run.printLine(faultCountDuringMoves + " faults followed the start of a move");
-    require(faultCountDuringMoves >= kinds.size() - MAX_MISSED_MOVE_COUNT, "too few faults met a move");
+    require(
+        faultCountDuringMoves >= kinds.size() - MAX_MISSED_MOVE_COUNT, "too few faults met a move");
     requireOnlyCurrentReplicas();
     run.finishAndCheck();
   }
@@ -103,11 +112,16 @@ private enum Kind {
   private void startChange(Change kind) throws Exception {
     run.cluster.fetchCompleteStatus();
     List<Integer> shardIds = listShardIds();
-    JsonNode change = kind == Change.ADD
+    JsonNode change =
+        kind == Change.ADD
             ? admin.post(
                 "/v1/admin/shards/add", Map.of("shardCount", shardIds.size() + CHANGED_SHARD_COUNT))
             : admin.post(
-                "/v1/admin/shards/remove", Map.of("ids", (kind == Change.REMOVE_OLDEST ? shardIds : shardIds.reversed()).subList(0, CHANGED_SHARD_COUNT)));
+                "/v1/admin/shards/remove",
+                Map.of(
+                    "ids",
+                    (kind == Change.REMOVE_OLDEST ? shardIds : shardIds.reversed())
+                        .subList(0, CHANGED_SHARD_COUNT)));
     run.printLine("changing the shards from " + shardIds + " to " + change.path("finalShards"));
   }
 
