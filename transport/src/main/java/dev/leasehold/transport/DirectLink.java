@@ -7,10 +7,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Either end of a connection between a gateway thread and an executor. The messages of one loop
- * iteration share a frame. All methods and callbacks run on the connection's loop.
+ * iteration share a frame, as do the signals of a few milliseconds. All methods and callbacks run on the connection's loop.
  */
 public final class DirectLink implements Connection.Listener {
   private static final int MAX_FRAME_BYTES = 256 << 10;
+
+  /** A write and the wake-up of its executor cost more than several signals. */
+  private static final long SIGNAL_INTERVAL_NANOS = 3_000_000;
 
   /** Receives a link's input. */
   public interface Handler {
@@ -26,10 +29,12 @@ public final class DirectLink implements Connection.Listener {
   private ByteWriter output = new ByteWriter();
   private @Nullable Connection connection;
   private boolean isClosed;
+  private long flushNanos;
 
   public DirectLink(EventLoop loop, Handler handler) {
     this.loop = loop;
     this.handler = handler;
+    flushNanos = loop.getNanoTime() - SIGNAL_INTERVAL_NANOS;
   }
 
   /** Queues {@code message}, also before the connection is open. */
@@ -37,7 +42,12 @@ public final class DirectLink implements Connection.Listener {
     if (isClosed) {
       return;
     } else if (output.size() == 0) {
-      loop.execute(flushTask);
+      long delayNanos = flushNanos + SIGNAL_INTERVAL_NANOS - loop.getNanoTime();
+      if (message instanceof DirectMessage.Send && delayNanos > 0) {
+        loop.schedule(delayNanos, flushTask);
+      } else {
+        loop.execute(flushTask);
+      }
     }
     DirectMessage.CODEC.write(output, message);
     if (output.size() >= MAX_FRAME_BYTES) {
@@ -87,6 +97,7 @@ public final class DirectLink implements Connection.Listener {
 
   private void flush() {
     if (connection != null && output.size() > 0) {
+      flushNanos = loop.getNanoTime();
       connection.send(output.toByteArray());
       output.truncate(0);
       if (output.getBuffer().length > MAX_FRAME_BYTES / 4) {
