@@ -6,7 +6,8 @@
 
 **Cause.** Until `onConnect` has started, a connection's requests wait in a bounded queue. The signals filled it before the rate limit applied.
 
-**Fix.** Signals may use only half of that queue
+**Fix.** Signals may use only half of that queue.
+
 ## A player stayed frozen at a zone's border after a worker's kill
 
 **Found by** the final check of `bench zone`: 12 of 3,750 views were wrong.
@@ -22,4 +23,3 @@
 **Cause.** Signals have no response, so nothing limited a trusted connection, and it took most of the thread.
 
 **Fix.** A connection is read at up to 50,000 signals a second.
-}

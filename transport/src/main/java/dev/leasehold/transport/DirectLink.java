@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Either end of a connection between a gateway thread and an executor. The messages of one loop
- * iteration share a frame, as do the signals of a few milliseconds. All methods and callbacks run on the connection's loop.
+ * iteration share a frame, as do the signals of a few milliseconds. All methods and callbacks run
+ * on the connection's loop.
  */
 public final class DirectLink implements Connection.Listener {
   private static final int MAX_FRAME_BYTES = 256 << 10;

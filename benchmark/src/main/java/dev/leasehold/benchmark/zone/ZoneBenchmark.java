@@ -46,7 +46,10 @@ public final class ZoneBenchmark {
   private static final int COMMAND_CONCURRENCY = 4;
   private static final Duration COMMAND_PAUSE = Duration.ofMillis(10);
   private static final Duration SETTLE_TIME = Duration.ofSeconds(2);
-  private static final int PLAYERS_PER_THREAD = 1500;
+
+  /** A thread reads its players' updates one after another, which adds to the measured delay. */
+  private static final int PLAYERS_PER_THREAD = 500;
+
   private static final String FIRST_ZONE = ZoneLayout.formatZoneId(0);
 
   /** What happens during a measurement, besides the players' moves. */
