@@ -29,7 +29,8 @@ Two rules were not in the proposal.
   an owner, so the commit names the settings of the last page, and the destination's must not be newer.
 - **A shard ID can be used again.** Other shards have received its predecessor's sequence numbers. They report those with the hold, and the destination skips past them.
   A deposed leader may also resend messages that the predecessor had received, so a transfer names its sender's map, and a shard refuses one from before it was added.
-  Seed 1209 of `simulate --moves` found that.
+  Executors may still claim the predecessor's registrations, so the map's version is part of an added shard's registration IDs. The simulator, which reuses an ID at once, found
+  each of the last two in about one seed of 400.
 
 ## The races and their planted defects
 
@@ -43,7 +44,7 @@ Two rules were not in the proposal.
 | The source holds a message of its own | It holds none | The slice times out: the wait above covers the held outbox too, so this defect costs only progress |
 | The commit precedes a message that was not held | Each shard reports the end of those | A message waits at a shard that does not own its target |
 | Held messages overtake forwarded ones | The destination goes first, and waits for the forwarded ones | Order |
-| Message IDs collide (two defects) | See the reuse of IDs above | Lost messages; a message at the wrong shard |
+| Message or registration IDs collide (three defects) | See the reuse of IDs above | Lost messages; a message at the wrong shard; the IDs |
 | The destination's watermark is lower | The handover merges watermarks and periods | A deleted call ID runs again |
 | A stale gateway is answered (two defects) | Ownership is checked first | The answer |
 | A redirected call has begun | The handover has the running calls | It runs twice |

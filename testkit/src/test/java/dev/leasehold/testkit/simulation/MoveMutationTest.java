@@ -31,7 +31,8 @@ class MoveMutationTest {
           the source commits before earlier messages arrive # sourceReceivesEarlierMessagesBeforeItCommits # waits at the shard of its target # SliceHandover # this::hasReceivedEarlierMessages # () -> true
           held messages overtake forwarded ones # destinationQueuesForwardedMessagesBeforeHeldOnes # order of the messages # MoveApplier # waiting.isEmpty() ? 0 # true ? 0
           message IDs of a removed shard are used again # keepsMessagesInOrderWhileShardsAreAddedAndRemoved # order of the messages # MoveApplier # .skipTo(end, observer) # .skipTo(0, observer)
-          a deposed leader reaches a new shard with a used ID # newShardRefusesMessagesToARemovedOneWithItsId # waits at the shard of its target # MoveApplier # joinedMapVersion = shardMap.version() # joinedMapVersion = 0
+          a deposed leader reaches a new shard with a used ID # newShardRefusesMessagesToARemovedOneWithItsId # waits at the shard of its target # ChannelReceiver # state.moves.getJoinedMapVersion() # 0
+          registration IDs of a removed shard are used again # newShardRepeatsNoRegistrationIdOfARemovedOneWithItsId # duplicate # MoveState # joinedMapVersion << REGISTRATION_BITS # 0
           the destination keeps a lower watermark # callIdThatTheSourceHasDeletedStaysExpired # retry of an expired ID # MoveApplier # state.calls.mergeExpiry(handover.callExpiry()); # ''
           the source answers a stale gateway # sourceRedirectsAStaleGateway # answer to a stale gateway # CallDispatcher # (keyed.routingHash()) != term.shardId # (keyed.routingHash()) < 0
           the source subscribes a stale gateway # sourceRedirectsAStaleGateway # answer to a stale gateway # Redirects # if (routing.isLocal(objectId)) # if (true)

@@ -80,6 +80,18 @@ class RangeMoveTest extends RangeMoveTestBase {
   }
 
   @Test
+void newShardRepeatsNoRegistrationIdOfARemovedOneWithItsId() {
+ List<Long> registrationIds = new ArrayList<>(); for (int round = 0; round < 3; round++) {
+  int shardId = cluster.waitFor(moves.addShard());
+  cluster.runFor(Duration.ofSeconds(2));
+  ((ShardResponse.Status) cluster.sendRequest(shardId, new ShardRequest.GetStatus())).registrations().forEach(registration -> registrationIds.add(registration.registrationId()));
+  cluster.waitFor(moves.removeShard(shardId));
+ }
+
+ assertThat(registrationIds).as("registration IDs").hasSize(6).doesNotHaveDuplicates();
+}
+
+@Test
   void newShardRefusesMessagesToARemovedOneWithItsId() {
     int shardId = cluster.waitFor(moves.addShard());
     var transfer =

@@ -263,7 +263,7 @@ final class MoveApplier {
     }
     giveUpLostRanges(routing);
     if (!previous.hasShard(routing.localShardId())) {
-      moves.joinedMapVersion = shardMap.version();
+      joinCluster(shardMap.version());
     }
     moves.hold = null;
     state.setShardMap(shardMap);
@@ -271,7 +271,14 @@ final class MoveApplier {
     return DONE;
   }
 
-  /**
+  /** A removed shard may have had this ID, and its executors would claim the registrations with their numbers. */
+private void joinCluster(long mapVersion) {
+ moves.joinedMapVersion = mapVersion;
+ List.copyOf(state.registrations.keySet()).forEach(leases::expireRegistration);
+ state.lastRegistrationId = Math.max(state.lastRegistrationId, moves.getBaseRegistrationId());
+}
+
+/**
    * Ends the work on the objects that other shards own by {@code routing}. There are such only if
    * this shard has lost the entry of a commit.
    */

@@ -14,7 +14,10 @@ public final class MoveState {
   /** The heap that an object takes from its staging or deletion until the next checkpoint. */
   private static final int OBJECT_HEAP_BYTES = 512;
 
-  /** Other threads read it, to prepare commands. */
+  /** A shard ID is used again two map versions later at the earliest. */
+private static final int REGISTRATION_BITS = 24;
+
+/** Other threads read it, to prepare commands. */
   volatile MoveStep.@Nullable Hold hold;
 
   /** No hold up to this slice can begin any more. */
@@ -93,7 +96,10 @@ public final class MoveState {
     return joinedMapVersion;
   }
 
-  public long getRequestedSweep() {
+  /** Returns the number above which the shard's registration IDs begin. */
+long getBaseRegistrationId() { return joinedMapVersion << REGISTRATION_BITS; }
+
+public long getRequestedSweep() {
     return requestedSweep;
   }
 
