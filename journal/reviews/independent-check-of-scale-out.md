@@ -43,7 +43,7 @@ it now numbers them.
 | Finding | State |
 |---|---|
 | Contending transactions starved an object's views, signals and frames | Fixed; `ContendedLockTest` |
-| Over 32 MiB of messages for one object stop every change of the shards | [Open](../../docs/known-issues.md) |
+| Over 32 MiB of messages for one object stop every change of the shards | [Fixed](../bugs/0.5.0/scale-out.md) |
 | An object's signals can be reordered when it moves | [Open](../../docs/known-issues.md) |
 | After a client has left a stalled gateway, that gateway can still deliver its signals, 8 s late and after newer ones | No promise is broken. volatile-state.md now says so |
 | About a fifth of the requests to move an object got status 503 during continuous changes of the shards, with no fault but latency | Not investigated |

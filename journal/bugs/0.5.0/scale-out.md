@@ -2,13 +2,13 @@
 
 [The review](../../reviews/independent-check-of-scale-out.md) has the runs.
 
-## One object's backlog stops every change of the shards (open)
+## One object's backlog stopped every change of the shards
 
 **Found by** `check-resize.mjs`: 40 responses of 1 MB waited for a quarantined object, and `shard add` stayed at 0%.
 
-**Cause.** One command forwards the unconsumed messages of a slice, so `MovedMessages` limits them to 32 MiB. The control group retries the same range.
+**Cause.** One command forwarded the unconsumed messages of a slice, so `MovedMessages` limited them to 32 MiB. The control group retried the same range.
 
-**Possible fix.** Copy the messages in pages before the hold, as the logs are.
+**Fix.** A slice ends before 16 MiB of messages, or has one hash. The source forwards the rest after the commit, 16 MiB per command (`MoveStep.ForwardMessages`), and meanwhile holds its own messages to the slice. `RangeMoveTest` changes the leader between two steps.
 
 ## Contending transactions starved views, signals and frames
 

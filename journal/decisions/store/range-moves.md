@@ -15,7 +15,7 @@ A review of 0.4.0 had proposed a protocol: create, copy, hold at the senders, fr
 | Proposal | Built | Why |
 |---|---|---|
 | The commit point is `Activate` in the destination's log. After `Freeze`, an abort needs the destination's log to order it against that | The commit point is `Commit` in the source's log | By then the destination has durably stored everything but the messages, and the source's log has those and the `Handover`. So any later leader of the source can complete the slice, and before the commit it aborts alone. A destination that is down blocks only a range that it already owns |
-| `Freeze` is a step of its own, after which the source holds its own messages | The source logs the same `Hold` as every shard, and holds no message | Its messages to the slice stay in its queues until the commit moves them to the outbox, and later ones follow them there. The race "an earlier message is held at the source" cannot arise |
+| `Freeze` is a step of its own, after which the source holds its own messages | The source logs the same `Hold` as every shard, and holds no message (except while it forwards a backlog in steps, after the commit) | Its messages to the slice stay in its queues until the commit moves them to the outbox, and later ones follow them there. The race "an earlier message is held at the source" cannot arise |
 | Unconsumed messages travel in the transfer, and are renumbered | They enter the ordinary outbox. The destination activates once it has received them | The channel already delivers once and in order, numbers its messages, and survives elections and cuts |
 | Held messages need a new replicated table | They use the shard's outbox to itself | Format 5 left it unused. It spills to disk, and status, cuts and the search of deployments already cover it |
 | One move per 2,000 active objects, with one scan of a pinned checkpoint for all | One move per range, which the source hands over in slices | The source knows where its active objects are, and how long the last pause was. No checkpoint is pinned: the scan only lists IDs, and each object is read through the same path as a later change, so no page can be older than an earlier one |

@@ -110,7 +110,8 @@ public sealed interface MoveStep {
 
   /**
    * On the source: <b>the commit point</b>. Its map assigns the held range to the destination, and
-   * the unconsumed messages to that range enter its outbox.
+   * the unconsumed messages to that range enter its outbox. If they are many, its hold lasts until
+   * {@link ForwardMessages} has moved the rest.
    */
   @Tag(6)
   record Commit(SliceId slice, Handover handover) implements MoveStep {}
@@ -144,4 +145,8 @@ public sealed interface MoveStep {
   /** On the source: all shards have ended the move. */
   @Tag(9)
   record EndMove(long moveId, @Nullable String failure) implements MoveStep {}
+
+  /** On the source: moves further messages of the committed slice into its outbox. */
+  @Tag(10)
+  record ForwardMessages() implements MoveStep {}
 }

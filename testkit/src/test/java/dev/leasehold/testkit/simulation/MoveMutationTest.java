@@ -29,7 +29,7 @@ class MoveMutationTest {
           a moved sender overtakes its messages # movedSenderDoesNotOvertakeItsMessagesInTheSourcesOutbox # order of the messages # SliceHandover # areSentMessagesAcknowledged = watchOutboxes() # areSentMessagesAcknowledged = () -> true
           the source holds its own messages # handsOverEachSliceAtTheFirstAttempt # attempts # ShardRouting # shardId != localShardId && isHeld # isHeld
           the source commits before earlier messages arrive # sourceReceivesEarlierMessagesBeforeItCommits # waits at the shard of its target # SliceHandover # this::hasReceivedEarlierMessages # () -> true
-          held messages overtake forwarded ones # destinationQueuesForwardedMessagesBeforeHeldOnes # order of the messages # MoveApplier # waiting.isEmpty() ? 0 # true ? 0
+          held messages overtake forwarded ones # destinationQueuesForwardedMessagesBeforeHeldOnes # order of the messages # MoveApplier # outbox.getNextSequence() > previousEnd # false
           message IDs of a removed shard are used again # keepsMessagesInOrderWhileShardsAreAddedAndRemoved # order of the messages # MoveApplier # .skipTo(end, observer) # .skipTo(0, observer)
           a deposed leader reaches a new shard with a used ID # newShardRefusesMessagesToARemovedOneWithItsId # waits at the shard of its target # ChannelReceiver # state.moves.getJoinedMapVersion() # 0
           registration IDs of a removed shard are used again # newShardRepeatsNoRegistrationIdOfARemovedOneWithItsId # duplicate # MoveState # joinedMapVersion << REGISTRATION_BITS # 0

@@ -36,7 +36,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * What a range move must preserve, and the races that {@link MoveMutationTest} plants defects for.
@@ -80,18 +79,21 @@ class RangeMoveTest extends RangeMoveTestBase {
   }
 
   @Test
-void newShardRepeatsNoRegistrationIdOfARemovedOneWithItsId() {
- List<Long> registrationIds = new ArrayList<>(); for (int round = 0; round < 3; round++) {
-  int shardId = cluster.waitFor(moves.addShard());
-  cluster.runFor(Duration.ofSeconds(2));
-  ((ShardResponse.Status) cluster.sendRequest(shardId, new ShardRequest.GetStatus())).registrations().forEach(registration -> registrationIds.add(registration.registrationId()));
-  cluster.waitFor(moves.removeShard(shardId));
- }
+  void newShardRepeatsNoRegistrationIdOfARemovedOneWithItsId() {
+    List<Long> registrationIds = new ArrayList<>();
+    for (int round = 0; round < 3; round++) {
+      int shardId = cluster.waitFor(moves.addShard());
+      cluster.runFor(Duration.ofSeconds(2));
+      ((ShardResponse.Status) cluster.sendRequest(shardId, new ShardRequest.GetStatus()))
+          .registrations()
+          .forEach(registration -> registrationIds.add(registration.registrationId()));
+      cluster.waitFor(moves.removeShard(shardId));
+    }
 
- assertThat(registrationIds).as("registration IDs").hasSize(6).doesNotHaveDuplicates();
-}
+    assertThat(registrationIds).as("registration IDs").hasSize(6).doesNotHaveDuplicates();
+  }
 
-@Test
+  @Test
   void newShardRefusesMessagesToARemovedOneWithItsId() {
     int shardId = cluster.waitFor(moves.addShard());
     var transfer =
@@ -435,21 +437,43 @@ void newShardRepeatsNoRegistrationIdOfARemovedOneWithItsId() {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/0.5.0/scale-out.md", withExceptions = AssertionError.class)
   void movesAnObjectWithABacklogAboveTheLimitOfASlice() {
     moveWithBacklog(40);
   }
 
+  @Test
+  void nextLeaderForwardsTheRestOfABacklog() {
+    CompletableFuture<Boolean> injection = new CompletableFuture<>();
+    watchSteps(
+        (_, step) ->
+            step instanceof MoveStep.ForwardMessages && injection.complete(true)
+                ? MoveStepFaults.Fault.CRASH_PROPOSER
+                : null);
+
+    createBacklog(20);
+    moveWholeRange();
+
+    assertThat(injection).isDone();
+    checkBacklog(20);
+  }
+
   /** Moves a quarantined object for which {@code responseCount} responses of 1 MB wait. */
   private void moveWithBacklog(int responseCount) {
+    createBacklog(responseCount);
+    assertThat(moveRange().failure()).isNull();
+    checkBacklog(responseCount);
+  }
+
+  private void createBacklog(int responseCount) {
     cluster.submitCall(
         OBJECT_ID, "requestTexts", "[\"%s\",%d]".formatted(STREAMING_IDS.getLast(), responseCount));
     cluster.runFor(Duration.ofMillis(700));
     cluster.sendRequest(
         SOURCE, new ShardRequest.SetQuarantine(OBJECT_ID, Quarantine.createManual("backlog")));
     cluster.runFor(Duration.ofSeconds(3));
+  }
 
-    assertThat(moveRange().failure()).isNull();
+  private void checkBacklog(int responseCount) {
 
     cluster.sendRequest(DESTINATION, new ShardRequest.SetQuarantine(OBJECT_ID, null));
     cluster.waitUntilIdle();

@@ -3,6 +3,7 @@ package dev.leasehold.store.shard.leader;
 import dev.leasehold.protocol.codec.DecodingException;
 import dev.leasehold.protocol.shard.ChannelMessage;
 import dev.leasehold.protocol.shard.Frame;
+import dev.leasehold.protocol.shard.MoveStep;
 import dev.leasehold.store.shard.state.Command;
 import dev.leasehold.store.shard.state.MessageBatch;
 import dev.leasehold.store.shard.state.PreparedCommand;
@@ -144,11 +145,19 @@ final class ChannelReceiver {
       return;
     }
     for (Channel channel : channels) {
-      if (channel.needsAcknowledgement && !backpressure.isInboxFull()) {
+      if (channel.needsAcknowledgement && (!backpressure.isInboxFull() || awaitsSlice(channel))) {
         channel.needsAcknowledgement = false;
         channel.links.forEach(
             link -> link.send(new ChannelMessage.Acknowledgement(channel.committedEnd)));
       }
     }
+  }
+
+  /** The messages of an arriving slice cannot be consumed before all of them are here. */
+  private boolean awaitsSlice(Channel channel) {
+    MoveStep.Hold hold = state.moves.getHold();
+    return hold != null
+        && hold.destinationShardId() == term.shardId
+        && channel.equals(channels[hold.sourceShardId()]);
   }
 }

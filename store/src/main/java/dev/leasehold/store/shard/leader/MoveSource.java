@@ -8,6 +8,7 @@ import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.protocol.shard.ShardResponse.MoveStage;
 import dev.leasehold.store.shard.state.MoveState;
+import dev.leasehold.store.shard.state.MovedMessages;
 import dev.leasehold.store.shard.state.ShardState;
 import dev.leasehold.store.shard.state.StoredObject;
 import java.util.ArrayList;
@@ -167,7 +168,7 @@ final class MoveSource {
     var hold =
         new MoveStep.Hold(
             new MoveStep.SliceId(move.moveId(), ++sliceCount),
-            selectSlice(),
+            MovedMessages.limitSlice(state, selectSlice()),
             term.shardId,
             move.destinationShardId(),
             state.getShardMap().version());

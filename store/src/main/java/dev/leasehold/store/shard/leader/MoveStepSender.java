@@ -76,6 +76,14 @@ final class MoveStepSender {
       int destinationShardId,
       Runnable activationCallback,
       Runnable callback) {
+    if (state.moves.isForwarding()) {
+      sendStep(
+          term.shardId,
+          new MoveStep.ForwardMessages(),
+          Long.MAX_VALUE,
+          _ -> endHolds(slice, destinationShardId, activationCallback, callback));
+      return;
+    }
     ShardMap shardMap = state.getShardMap();
     Runnable endOtherHolds =
         () -> {

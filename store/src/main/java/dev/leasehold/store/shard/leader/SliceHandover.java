@@ -3,7 +3,6 @@ package dev.leasehold.store.shard.leader;
 import dev.leasehold.protocol.shard.MoveStep;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
-import dev.leasehold.store.shard.state.MovedMessages;
 import dev.leasehold.store.shard.state.Outbox;
 import dev.leasehold.store.shard.state.ShardState;
 import dev.leasehold.store.shard.state.StoredObject;
@@ -165,10 +164,7 @@ final class SliceHandover {
   }
 
   private void beginHolds() {
-    if (!MovedMessages.canForward(state, hold.range())) {
-      cancel(MovedMessages.formatExcess(hold.range()));
-      return;
-    }
+
     step = Step.HOLDING;
     activities.beginActivity("the hold of all shards");
     scheduleTimeout(holdTimeoutNanos);

@@ -1,7 +1,5 @@
 package dev.leasehold.store.shard.state;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.shard.MoveStep;
@@ -50,7 +48,8 @@ final class MoveApplier {
           case MoveStep.BeginCopy copy -> beginCopy(copy, routing);
           case MoveStep.StorePage page -> rows.storePage(page, prepared);
           case MoveStep.Hold hold -> beginHold(hold, routing.localShardId());
-          case MoveStep.Commit commit -> commitSlice(commit);
+          case MoveStep.Commit commit -> commitSlice(commit, prepared);
+          case MoveStep.ForwardMessages _ -> forwardMessages(prepared);
           case MoveStep.EndHold end -> endHold(end, prepared);
           case MoveStep.DropRows drop -> rows.dropRows(drop, prepared);
           case MoveStep.EndMove end -> endMove(end);
@@ -146,7 +145,7 @@ final class MoveApplier {
         state.getReceivedEnd(hold.destinationShardId()));
   }
 
-  private ShardResponse commitSlice(MoveStep.Commit commit) {
+  private ShardResponse commitSlice(MoveStep.Commit commit, PreparedCommand prepared) {
     MoveStep.Hold hold = moves.hold;
     if (hold == null || !hold.slice().equals(commit.slice())) {
       return refuse("slice %s is not held".formatted(commit.slice()));
@@ -155,21 +154,33 @@ final class MoveApplier {
     if (!commit.handover().settings().equals(state.settings)) {
       return refuse("the settings have changed since the last page");
     }
-    ShardMap shardMap = state.shardMap.reassignRange(hold.range(), hold.destinationShardId());
-    List<MovedMessages.Message> waiting = MovedMessages.listMessages(state, hold.range());
-    if (waiting == null) {
-      return refuse(MovedMessages.formatExcess(hold.range()));
-    }
-    messages.forwardMessages(waiting, shardMap);
     commit.handover().runningCalls().forEach(state.calls::removeRunningCall);
-    long endSequence =
-        waiting.isEmpty() ? 0 : state.outboxes[hold.destinationShardId()].getNextSequence();
     moves.outgoing =
-        moves.outgoing.withCommitted(new MoveState.CommittedSlice(commit.handover(), endSequence));
-    moves.hold = null;
+        moves.outgoing.withCommitted(new MoveState.CommittedSlice(commit.handover(), 0));
     moves.endedSlice = hold.slice();
-    state.setShardMap(shardMap);
+    state.setShardMap(state.shardMap.reassignRange(hold.range(), hold.destinationShardId()));
+    forwardMessages(prepared);
     return DONE;
+  }
+
+  /** Until the last step, the source holds its own later messages like any other shard. */
+  private ShardResponse forwardMessages(PreparedCommand prepared) {
+    MoveStep.Hold hold = moves.hold;
+    MoveState.CommittedSlice committed = moves.outgoing.committed();
+    if (hold == null || committed == null) {
+      return DONE;
+    }
+    Outbox outbox = state.outboxes[hold.destinationShardId()];
+    long previousEnd = outbox.getNextSequence();
+    boolean isComplete =
+        messages.forwardSliceMessages() && messages.releaseHeldMessages(state.shardMap, prepared);
+    if (outbox.getNextSequence() > previousEnd) {
+      moves.outgoing =
+          moves.outgoing.withCommitted(
+              new MoveState.CommittedSlice(committed.handover(), outbox.getNextSequence()));
+    }
+    moves.hold = isComplete ? null : hold;
+    return isComplete ? DONE : postpone("more messages wait");
   }
 
   private ShardResponse endHold(MoveStep.EndHold end, PreparedCommand prepared) {
@@ -271,14 +282,17 @@ final class MoveApplier {
     return DONE;
   }
 
-  /** A removed shard may have had this ID, and its executors would claim the registrations with their numbers. */
-private void joinCluster(long mapVersion) {
- moves.joinedMapVersion = mapVersion;
- List.copyOf(state.registrations.keySet()).forEach(leases::expireRegistration);
- state.lastRegistrationId = Math.max(state.lastRegistrationId, moves.getBaseRegistrationId());
-}
+  /**
+   * A removed shard may have had this ID, and its executors would claim the registrations with
+   * their numbers.
+   */
+  private void joinCluster(long mapVersion) {
+    moves.joinedMapVersion = mapVersion;
+    List.copyOf(state.registrations.keySet()).forEach(leases::expireRegistration);
+    state.lastRegistrationId = Math.max(state.lastRegistrationId, moves.getBaseRegistrationId());
+  }
 
-/**
+  /**
    * Ends the work on the objects that other shards own by {@code routing}. There are such only if
    * this shard has lost the entry of a commit.
    */
@@ -293,9 +307,7 @@ private void joinCluster(long mapVersion) {
         .toList()
         .forEach(leases::revokeLease);
     state.calls.listRunningCalls(isForeign).forEach(state.calls::removeRunningCall);
-    messages.forwardMessages(
-        requireNonNull(MovedMessages.listMessages(state, isForeign, Long.MAX_VALUE)),
-        routing.shardMap());
+    messages.forwardMessages(isForeign, routing.shardMap(), Long.MAX_VALUE);
     moves.requestedSweep++;
   }
 

@@ -15,9 +15,9 @@ public final class MoveState {
   private static final int OBJECT_HEAP_BYTES = 512;
 
   /** A shard ID is used again two map versions later at the earliest. */
-private static final int REGISTRATION_BITS = 24;
+  private static final int REGISTRATION_BITS = 24;
 
-/** Other threads read it, to prepare commands. */
+  /** Other threads read it, to prepare commands. */
   volatile MoveStep.@Nullable Hold hold;
 
   /** No hold up to this slice can begin any more. */
@@ -88,6 +88,11 @@ private static final int REGISTRATION_BITS = 24;
     return hold;
   }
 
+  /** Returns whether this shard has committed a slice, and still has messages to it. */
+  public boolean isForwarding() {
+    return hold != null && outgoing.committed() != null;
+  }
+
   public Outgoing getOutgoing() {
     return outgoing;
   }
@@ -97,9 +102,11 @@ private static final int REGISTRATION_BITS = 24;
   }
 
   /** Returns the number above which the shard's registration IDs begin. */
-long getBaseRegistrationId() { return joinedMapVersion << REGISTRATION_BITS; }
+  long getBaseRegistrationId() {
+    return joinedMapVersion << REGISTRATION_BITS;
+  }
 
-public long getRequestedSweep() {
+  public long getRequestedSweep() {
     return requestedSweep;
   }
 

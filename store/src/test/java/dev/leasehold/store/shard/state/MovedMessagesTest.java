@@ -43,8 +43,8 @@ class MovedMessagesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3, true", "33, false"})
-  void commitForwardsAllMessagesOfTheSliceOrChangesNothing(int messageCount, boolean isCommitted) {
+  @CsvSource({"3, 0", "20, 1", "33, 2"})
+  void commitForwardsALargeBacklogInSteps(int messageCount, int furtherStepCount) {
     HashRange range = MAP.listRanges(0).getFirst();
     replicas.applyCommand(
         new Command.Receive(
@@ -59,11 +59,15 @@ class MovedMessagesTest {
 
     applyStep(new MoveStep.Commit(SLICE, replicas.state.createHandover(range, Map.of())));
 
-    assertThat(replicas.state.getShardMap())
-        .isEqualTo(isCommitted ? MAP.reassignRange(range, 1) : MAP);
-    assertThat(replicas.state.outboxes[1].getMessageCount())
-        .isEqualTo(isCommitted ? messageCount : 0);
-    assertThat(replicas.state.messages.getCount()).isEqualTo(isCommitted ? 0 : messageCount);
+    for (int step = 0; step < furtherStepCount; step++) {
+      assertThat(replicas.state.moves.isForwarding()).isTrue();
+      applyStep(new MoveStep.ForwardMessages());
+    }
+
+    assertThat(replicas.state.moves.isForwarding()).isFalse();
+    assertThat(replicas.state.getShardMap()).isEqualTo(MAP.reassignRange(range, 1));
+    assertThat(replicas.state.outboxes[1].getMessageCount()).isEqualTo(messageCount);
+    assertThat(replicas.state.messages.getCount()).isZero();
   }
 
   @Test
