@@ -27,11 +27,16 @@ final class GroupMoves {
   private final CostlyObjects costly;
   private int scanCount;
   private int openScanCount;
+  private long moveCount;
 
   GroupMoves(LeaderTerm term, Handoffs handoffs, CostlyObjects costly) {
     this.term = term;
     this.handoffs = handoffs;
     this.costly = costly;
+  }
+
+  long getMoveCount() {
+    return moveCount;
   }
 
   /** Returns whether some requested moves have not begun, so that no count includes them. */
@@ -46,6 +51,7 @@ final class GroupMoves {
   void moveWithGroup(
       StoredObject object, WorkerSession source, WorkerSession destination, int maxCount) {
     handoffs.beginMove(object, source, destination, Handoffs.Reason.OPTIMIZATION);
+    moveCount++;
     costly.recordMove(object, destination);
     int groupKey = object.getGroupKey();
     if (groupKey != 0) {
@@ -116,6 +122,7 @@ final class GroupMoves {
     for (StoredObject object : objects) {
       if (source.isAttached() && destination.isAvailable() && isMovable(object, source)) {
         handoffs.beginMove(object, source, destination, Handoffs.Reason.OPTIMIZATION);
+        moveCount++;
       }
     }
   }

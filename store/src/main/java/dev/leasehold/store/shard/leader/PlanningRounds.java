@@ -54,6 +54,10 @@ final class PlanningRounds {
     term.scheduleRepeating(INTERVAL_MILLIS, this::beginRound);
   }
 
+  GroupMoves getMoves() {
+    return moves;
+  }
+
   void acceptReport(WorkerSession session, WorkerMessage.LoadReport report) {
     if (!session.hasOfferedCredit()) {
       return;
