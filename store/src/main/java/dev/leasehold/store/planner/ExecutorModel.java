@@ -10,13 +10,15 @@ import java.util.List;
  * usage and its weighted object count. Each is linear in the number of ordinary objects.
  */
 final class ExecutorModel {
-  /** The pressure of the mean object count. Below this load, queueing delay is negligible. */
-  static final double COUNT_PRESSURE = 0.3;
+  /** The pressure of the mean object count. A lower load is mostly fixed overhead, and delays little. */
+  static final double COUNT_PRESSURE = 0.5;
 
   /**
    * The pressure of a full heap. It exceeds that of a saturated executor, since calls then fail.
    */
-  private static final double MEMORY_PRESSURE = 1.3;
+  private static final double MEMORY_PRESSURE = 1.6;
+
+  private static final double SHORT_MEMORY_USAGE = 0.75;
 
   /** Smaller differences in the load per object are noise, or come from the mix of objects. */
   private static final double MIN_SPEED_RATIO = 1.5;
@@ -101,7 +103,7 @@ final class ExecutorModel {
   }
 
   boolean isMemoryShort() {
-    return pressurePerByte * (heap.costlyBytes + heap.ordinaryBytes) >= 1;
+    return pressurePerByte * (heap.costlyBytes + heap.ordinaryBytes) >= MEMORY_PRESSURE * SHORT_MEMORY_USAGE;
   }
 
   /** Returns the load of {@code objectCount} of its ordinary objects. */

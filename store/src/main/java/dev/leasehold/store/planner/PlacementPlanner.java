@@ -229,18 +229,29 @@ public final class PlacementPlanner {
     boolean isFull = model.countRoom(peerLevel, load.low()) <= 0;
     return new Allowance(
         isFull ? 0 : computeTarget(model, level) / Math.max(1, meanCount),
-        model.computeCapacity(level * (1 - PEER_TOLERANCE), load.high()),
+        computeMinCount(model, level, PEER_TOLERANCE),
         model.computeCapacity(peerLevel, load.low()),
         (peerLevel - model.getLoad()) / 2,
         model.getLoad(),
         findTrend(model, level));
   }
 
-  private static Trend findTrend(ExecutorModel model, double level) {
+  /**
+   * Counts have no noise, so an executor with few objects needs room only by its expected load. A
+   * new one would otherwise keep the share that it could run while its code was cold.
+   */
+  private double computeMinCount(ExecutorModel model, double level, double tolerance) {
+    double lowLevel = level * (1 - tolerance);
+    return Math.max(
+        model.computeCapacity(lowLevel, model.state.load().high()),
+        Math.min(meanCount * (1 - tolerance), computeTarget(model, lowLevel)));
+  }
+
+  private Trend findTrend(ExecutorModel model, double level) {
     ExecutorState state = model.state;
     int count = state.objectCount();
     double maxCount = model.computeCapacity(level * (1 + TOLERANCE), state.load().low());
-    double minCount = model.computeCapacity(level * (1 - TOLERANCE), state.load().high());
+    double minCount = computeMinCount(model, level, TOLERANCE);
     if (count > maxCount + (maxCount > 0 ? TOLERATED_OBJECT_COUNT : 0)
         || (state.trend() == Trend.SHEDDING
             && count - 1 >= computeTarget(model, level * (1 + CONVERGED_TOLERANCE)))) {

@@ -34,6 +34,22 @@ class PlacementPlannerTest {
   }
 
   @Test
+  void fillsAWorkerFurtherOnceItsCodeIsCompiled() {
+    cluster.addExecutors(4, 10_000);
+    cluster.loadPerObject = 0.6 / 10_000;
+    cluster.noise = _ -> random.nextInt(10) == 0 ? 2 : random.nextDouble(0.8, 1.2);
+    cluster.addExecutors(4, 0);
+    cluster.executors.subList(4, 8).forEach(executor -> executor.speed = 0.25);
+    cluster.runForSeconds(20);
+    assertThat(cluster.executors.getLast().objectCount).isLessThan(3_000);
+
+    cluster.executors.forEach(executor -> executor.speed = 1);
+    cluster.runForSeconds(12);
+
+    assertThat(cluster.executors).allMatch(executor -> executor.objectCount > 4_250);
+  }
+
+  @Test
   void separatesHotObjects() {
     cluster.addExecutors(5, 400);
     cluster.loadPerObject = 0.05 / 400;

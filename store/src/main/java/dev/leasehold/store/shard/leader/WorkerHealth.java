@@ -33,7 +33,11 @@ final class WorkerHealth {
   /** A probe that is unanswered while renewals arrive counts as late once in this time. */
   private static final long STALL_NANOS = 600_000_000;
 
-  private static final long EVACUATION_TIMEOUT_NANOS = 3_000_000_000L;
+  // A failover resets volatile state, so it follows soon only if the objects hardly run.
+  private static final long URGENT_EVACUATION_TIMEOUT_NANOS = 1_500_000_000L;
+  private static final long EVACUATION_TIMEOUT_NANOS = 10_000_000_000L;
+  private static final int SATURATED_PERMILLE = 850;
+
   private static final int OBJECTS_PER_STEP = 128;
 
   // A worker with a shorter round trip keeps its objects if the others cannot take its share.
@@ -58,11 +62,18 @@ final class WorkerHealth {
 
     boolean wasSlow;
     boolean isEvacuating;
-    long evacuationEndNanos;
+    long evacuationStartNanos;
 
     Worker(String name, ClientLink link) {
       this.name = name;
       this.link = link;
+    }
+
+    long getEvacuationTimeoutNanos() {
+      boolean isUrgent =
+          health.getMeanNanos() > TOLERABLE_ROUND_TRIP_NANOS
+              || sessions.stream().anyMatch(session -> session.loadPermille > SATURATED_PERMILLE);
+      return hasLapsed ? 0 : isUrgent ? URGENT_EVACUATION_TIMEOUT_NANOS : EVACUATION_TIMEOUT_NANOS;
     }
 
     boolean isResponsive() {
@@ -208,15 +219,14 @@ final class WorkerHealth {
     boolean isSlow = worker.health.isSlow();
     if (isSlow != worker.wasSlow) {
       worker.wasSlow = isSlow;
-      worker.evacuationEndNanos = nowNanos + EVACUATION_TIMEOUT_NANOS;
+      worker.evacuationStartNanos = nowNanos;
       logChange(worker);
     }
     worker.sessions.forEach(session -> session.isSlow = isSlow);
     if (!isSlow
         || worker.sessions.stream().allMatch(session -> session.registration.objects.isEmpty())) {
-      worker.evacuationEndNanos = nowNanos + EVACUATION_TIMEOUT_NANOS;
-    } else if (worker.health.isLate()
-        && (worker.hasLapsed || nowNanos - worker.evacuationEndNanos >= 0)) {
+      worker.evacuationStartNanos = nowNanos;
+    } else if (worker.health.isLate() && nowNanos - worker.evacuationStartNanos >= worker.getEvacuationTimeoutNanos()) {
       worker.sessions.forEach(
           session -> session.mustExpire |= !session.registration.objects.isEmpty());
     } else if (!worker.isEvacuating) {
