@@ -6,19 +6,17 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * Predicts the <em>pressure</em> on one executor: the highest of its load, its weighted memory
- * usage and its weighted object count. Each is linear in the number of ordinary objects.
+ * Predicts the <em>pressure</em> on one executor: the higher of its load and its weighted memory usage. Each is linear in the number of ordinary objects.
  */
 final class ExecutorModel {
-  /** The pressure of the mean object count. A lower load is mostly fixed overhead, and delays little. */
-  static final double COUNT_PRESSURE = 0.5;
-
   /**
    * The pressure of a full heap. It exceeds that of a saturated executor, since calls then fail.
    */
   private static final double MEMORY_PRESSURE = 1.6;
 
   private static final double SHORT_MEMORY_USAGE = 0.75;
+
+  private static final double COSTLY_ERROR_SHARE = 0.15;
 
   /** Smaller differences in the load per object are noise, or come from the mix of objects. */
   private static final double MIN_SPEED_RATIO = 1.5;
@@ -46,7 +44,6 @@ final class ExecutorModel {
 
   private final Heap heap;
   private final double speed;
-  private final double countSlope;
   private final double loadSlope;
   private final double memorySlope;
   private final double pressurePerByte;
@@ -62,7 +59,6 @@ final class ExecutorModel {
     speed = computeSpeed(state.loadPerObject(), typicalLoadPerObject);
     pressurePerByte = state.limitBytes() == 0 ? 0 : MEMORY_PRESSURE / state.limitBytes();
     double dampedCount = LoadEstimator.dampCount(state.objectCount(), means.objectCount());
-    countSlope = COUNT_PRESSURE / Math.max(1, means.objectCount());
     loadSlope = Math.max(state.load().mean() / dampedCount, means.loadPerObject());
     memorySlope =
         pressurePerByte
@@ -77,16 +73,7 @@ final class ExecutorModel {
         : Math.clamp(ratio, 1 / MAX_SPEED_RATIO, MAX_SPEED_RATIO);
   }
 
-  /**
-   * Returns the number of ordinary objects at which the pressure reaches {@code level}, if the
-   * present ones cause {@code ordinaryLoad}.
-   */
-  double computeCapacity(double level, double ordinaryLoad) {
-    return Math.max(
-        0, Math.min(level / countSlope, state.objectCount() + countRoom(level, ordinaryLoad)));
-  }
-
-  /** Returns how many more ordinary objects fit below {@code level} by load and memory alone. */
+  /** Returns how many more ordinary objects fit below the pressure {@code level}, if the present ones cause {@code ordinaryLoad}. */
   double countRoom(double level, double ordinaryLoad) {
     return Math.min(
         countSteps(level - costlyLoad - ordinaryLoad, loadSlope),
@@ -95,6 +82,20 @@ final class ExecutorModel {
 
   private static double countSteps(double distance, double slope) {
     return distance / Math.max(slope, 1e-12);
+  }
+
+  /** Returns the lower bound of the ordinary load, less the error of the costly one. */
+  double getLowLoad() {
+    return state.load().low() - getCostlyError();
+  }
+
+  /** Returns the expected ordinary load, plus the error of the costly one. */
+  double getHighLoad() {
+    return state.load().mean() + getCostlyError();
+  }
+
+  private double getCostlyError() {
+    return COSTLY_ERROR_SHARE * costlyLoad;
   }
 
   /** Returns the expected load, in which the hottest object counts twice. */

@@ -32,13 +32,13 @@ public record ExecutorState(
     boolean mayFill) {
 
   /**
-   * An estimate with its bounds, as shares of the executor's time.
+   * An estimate with its lower bound, as shares of the executor's time.
    *
    * @param isReliable whether it rests on at least 2 s of reports
    * @param isSaturated whether the latest report showed no spare time
    */
   public record Load(
-      double low, double mean, double high, boolean isReliable, boolean isSaturated) {}
+      double low, double mean, boolean isReliable, boolean isSaturated) {}
 
   /** An object that is planned by itself. It is not movable for some time after a move. */
   public record CostlyObject(String objectId, double load, long heapBytes, boolean isMovable) {}

@@ -72,14 +72,12 @@ public final class LoadEstimator {
   public Load estimateLoad(int objectCount, double meanCount) {
     int lowCount = saturatedCount >= RECENT_COUNT ? RECENT_COUNT : HISTORY_COUNT;
     double low = reportCount < RECENT_COUNT ? 0 : MAX_LOAD;
-    double high = 0;
     double[] recent = new double[Math.min(RECENT_COUNT, reportCount)];
-    for (int age = 0; age < Math.min(HISTORY_COUNT, reportCount); age++) {
+    for (int age = 0; age < Math.min(lowCount, reportCount); age++) {
       int index = (reportCount - 1 - age) % HISTORY_COUNT;
       double growth = dampCount(objectCount, meanCount) / dampCount(objectCounts[index], meanCount);
       double load = Math.min(MAX_LOAD, loads[index] * growth);
-      low = age < lowCount ? Math.min(low, load) : low;
-      high = Math.max(high, load);
+      low = Math.min(low, load);
       if (age < RECENT_COUNT) {
         recent[age] = load;
       }
@@ -90,7 +88,7 @@ public final class LoadEstimator {
     return new Load(
         Math.max(0, low - computeMargin(lowCount)),
         median,
-        high + computeMargin(HISTORY_COUNT),
+        
         reportCount >= RECENT_COUNT,
         saturatedCount > 0);
   }

@@ -2,6 +2,7 @@ package dev.leasehold.store.planner;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.DoubleFunction;
 import dev.leasehold.store.planner.ExecutorState.CostlyObject;
 import dev.leasehold.store.planner.ExecutorState.Trend;
 import dev.leasehold.store.planner.PlacementPlan.Allowance;
@@ -21,13 +22,17 @@ import org.jspecify.annotations.Nullable;
  * Decides where a shard's objects run, as a pure function of its executors' states. It is a policy;
  * no promise depends on it. See journal/decisions/execution/placement-planner.md.
  *
- * <p>It evens out the executors' pressure (see {@link ExecutorModel}). The <em>level</em> is the
- * lowest pressure at which all ordinary objects fit. Costly objects move one by one, from executors
- * that they alone put above the level. Ordinary ones move in bulk, once an executor is outside the
- * tolerance even by the most favorable estimate of its load. Objects that follow their peers stay
- * within a narrower range, so that no move undoes another.
+ * <p>It evens out the executors' pressure (see {@link ExecutorModel}), and below {@link
+ * #MIN_PRESSURE} their object counts. The <em>level</em> is the lowest pressure and count at which all
+ * ordinary objects fit. Costly objects move one by one, from executors that they alone put above the
+ * level. Ordinary ones move in bulk, once an executor is outside the tolerance; to shed them,
+ * even by the lowest estimate of its load. Objects that follow their peers stay within a narrower range, so
+ * that no move undoes another.
  */
 public final class PlacementPlanner {
+  /** A lower load is largely fixed overhead, and delays little. */
+  private static final double MIN_PRESSURE = 0.5;
+
   private static final double TOLERANCE = 0.15;
   private static final double PEER_TOLERANCE = 0.1;
   private static final double CONVERGED_TOLERANCE = 0.02;
@@ -54,6 +59,18 @@ public final class PlacementPlanner {
   private static final double MAX_TIE_BREAK = 0.03;
 
   private static final int BISECTION_COUNT = 24;
+
+  /** The limits for every executor. */
+  private record Level(double pressure, double objectCount) {
+    Level scale(double factor) {
+      return new Level(factor * pressure, factor * objectCount);
+    }
+
+    /** Returns the ordinary objects that {@code model} may have, if its present ones cause {@code load}. */
+    double computeCapacity(ExecutorModel model, double load) {
+      return Math.clamp(model.state.objectCount() + model.countRoom(pressure, load), 0, objectCount);
+    }
+  }
 
   private final int shardId;
   private final List<ExecutorModel> models = new ArrayList<>();
@@ -122,9 +139,9 @@ public final class PlacementPlanner {
   }
 
   private PlacementPlan planRound() {
-    double initialLevel = findLevel();
+    Level initialLevel = findLevel();
     List<ObjectMove> moves = planMoves(initialLevel);
-    double level = moves.isEmpty() ? initialLevel : findLevel();
+    Level level = moves.isEmpty() ? initialLevel : findLevel();
     int quota = (int) Math.max(MIN_QUOTA, meanCount * MAX_INFLOW_SHARE);
     List<Allowance> allowances =
         models.stream().map(model -> createAllowance(model, level)).toList();
@@ -136,16 +153,22 @@ public final class PlacementPlanner {
         new SuccessorTable(models.stream().map(model -> model.state).toList(), allowances));
   }
 
-  private double findLevel() {
-    double low = 0;
-    double high = ExecutorModel.COUNT_PRESSURE;
-    while (!models.isEmpty() && !fitsBelow(high)) {
+  private Level findLevel() {
+    double pressure = findLeastFit(MIN_PRESSURE, value -> new Level(value, Double.MAX_VALUE));
+    return new Level(pressure, findLeastFit(Math.max(1, meanCount), value -> new Level(pressure, value)));
+  }
+
+  /** Returns the least value from {@code minValue} on at whose level the objects fit. */
+  private double findLeastFit(double minValue, DoubleFunction<Level> createLevel) {
+    double low = minValue;
+    double high = minValue;
+    while (!models.isEmpty() && !fitsBelow(createLevel.apply(high))) {
       low = high;
       high *= 2;
     }
-    for (int count = 0; count < BISECTION_COUNT && low > 0; count++) {
+    for (int count = 0; count < BISECTION_COUNT && low < high; count++) {
       double middle = (low + high) / 2;
-      if (fitsBelow(middle)) {
+      if (fitsBelow(createLevel.apply(middle))) {
         high = middle;
       } else {
         low = middle;
@@ -154,7 +177,7 @@ public final class PlacementPlanner {
     return high;
   }
 
-  private boolean fitsBelow(double level) {
+  private boolean fitsBelow(Level level) {
     double capacity = 0;
     for (ExecutorModel model : models) {
       capacity += computeTarget(model, level);
@@ -163,11 +186,11 @@ public final class PlacementPlanner {
     return capacity >= Math.max(1, objectCount) - 1e-3;
   }
 
-  private static double computeTarget(ExecutorModel model, double level) {
-    return model.computeCapacity(level, model.state.load().mean());
+  private static double computeTarget(ExecutorModel model, Level level) {
+    return level.computeCapacity(model, model.state.load().mean());
   }
 
-  private List<ObjectMove> planMoves(double level) {
+  private List<ObjectMove> planMoves(Level level) {
     List<ObjectMove> moves = new ArrayList<>();
     for (ExecutorModel source : models) {
       for (CostlyObject object : List.copyOf(source.costlyObjects)) {
@@ -184,13 +207,13 @@ public final class PlacementPlanner {
 
   /** Returns the best executor on which {@code object} would be under clearly less pressure. */
   private @Nullable ExecutorModel findDestination(
-      CostlyObject object, ExecutorModel source, double level) {
+      CostlyObject object, ExecutorModel source, Level level) {
     // An object relieves only the resource that it uses.
     boolean isForLoad = object.load() >= CostTracker.MIN_LOAD / 2;
     boolean isForMemory = source.getMemoryPressure(object) >= CostTracker.MIN_LOAD / 2;
     double pressure =
         Math.max(isForLoad ? source.getFixedLoad() : 0, isForMemory ? source.getFixedMemory() : 0);
-    if (pressure <= level * (1 + TOLERANCE)) {
+    if (pressure <= level.pressure() * (1 + TOLERANCE)) {
       return null;
     }
     double maxPressure =
@@ -223,45 +246,41 @@ public final class PlacementPlanner {
     return MAX_TIE_BREAK * (hash >>> 11) * 0x1p-53;
   }
 
-  private Allowance createAllowance(ExecutorModel model, double level) {
-    ExecutorState.Load load = model.state.load();
-    double peerLevel = level * (1 + PEER_TOLERANCE);
-    boolean isFull = model.countRoom(peerLevel, load.low()) <= 0;
+  private Allowance createAllowance(ExecutorModel model, Level level) {
+    Level peerLevel = level.scale(1 + PEER_TOLERANCE);
+    boolean isFull = model.countRoom(peerLevel.pressure(), model.getLowLoad()) <= 0;
     return new Allowance(
         isFull ? 0 : computeTarget(model, level) / Math.max(1, meanCount),
         computeMinCount(model, level, PEER_TOLERANCE),
-        model.computeCapacity(peerLevel, load.low()),
-        (peerLevel - model.getLoad()) / 2,
+        peerLevel.computeCapacity(model, model.getLowLoad()),
+        (peerLevel.pressure() - model.getLoad()) / 2,
         model.getLoad(),
         findTrend(model, level));
   }
 
   /**
-   * Counts have no noise, so an executor with few objects needs room only by its expected load. A
-   * new one would otherwise keep the share that it could run while its code was cold.
+   * An executor asks for objects only up to the mean count, which has no noise. Beyond that, it gets
+   * those that others must shed.
    */
-  private double computeMinCount(ExecutorModel model, double level, double tolerance) {
-    double lowLevel = level * (1 - tolerance);
-    return Math.max(
-        model.computeCapacity(lowLevel, model.state.load().high()),
-        Math.min(meanCount * (1 - tolerance), computeTarget(model, lowLevel)));
+  private double computeMinCount(ExecutorModel model, Level level, double tolerance) {
+    return new Level(level.pressure(), meanCount).scale(1 - tolerance).computeCapacity(model, model.getHighLoad());
   }
 
-  private Trend findTrend(ExecutorModel model, double level) {
+  private Trend findTrend(ExecutorModel model, Level level) {
     ExecutorState state = model.state;
     int count = state.objectCount();
-    double maxCount = model.computeCapacity(level * (1 + TOLERANCE), state.load().low());
+    double maxCount = level.scale(1 + TOLERANCE).computeCapacity(model, model.getLowLoad());
     double minCount = computeMinCount(model, level, TOLERANCE);
     if (count > maxCount + (maxCount > 0 ? TOLERATED_OBJECT_COUNT : 0)
         || (state.trend() == Trend.SHEDDING
-            && count - 1 >= computeTarget(model, level * (1 + CONVERGED_TOLERANCE)))) {
+            && count - 1 >= computeTarget(model, level.scale(1 + CONVERGED_TOLERANCE)))) {
       return Trend.SHEDDING;
     }
     return (state.mayFill()
                 && state.load().isReliable()
                 && count < minCount - TOLERATED_OBJECT_COUNT)
             || (state.trend() == Trend.FILLING
-                && count + 1 <= computeTarget(model, level * (1 - CONVERGED_TOLERANCE)))
+                && count + 1 <= computeTarget(model, level.scale(1 - CONVERGED_TOLERANCE)))
         ? Trend.FILLING
         : Trend.STEADY;
   }
@@ -282,7 +301,7 @@ public final class PlacementPlanner {
   }
 
   /** Pairs the executors that are furthest above and below their targets. */
-  private List<Transfer> planTransfers(double level, List<Allowance> allowances, int quota) {
+  private List<Transfer> planTransfers(Level level, List<Allowance> allowances, int quota) {
     int maxOutflow = (int) Math.max(2 * MIN_QUOTA, meanCount * MAX_OUTFLOW_SHARE);
     // A saturated executor gains nothing from more work, however overloaded the others are.
     boolean isMemoryShort = models.stream().anyMatch(ExecutorModel::isMemoryShort);

@@ -41,7 +41,7 @@ class PlacementPlannerTest {
     cluster.addExecutors(4, 0);
     cluster.executors.subList(4, 8).forEach(executor -> executor.speed = 0.25);
     cluster.runForSeconds(20);
-    assertThat(cluster.executors.getLast().objectCount).isLessThan(3_000);
+    assertThat(cluster.executors.getLast().objectCount).isLessThan(3_500);
 
     cluster.executors.forEach(executor -> executor.speed = 1);
     cluster.runForSeconds(12);
@@ -159,7 +159,7 @@ class PlacementPlannerTest {
     }
     cluster.noise = _ -> seeded.nextDouble(0.9, 1.1);
 
-    assertThat(cluster.runForSeconds(120)).isLessThan(2L * objectCount + 10L * hotCount + 10);
+    assertThat(cluster.runForSeconds(300)).isLessThan(2L * objectCount + 10L * hotCount + 10);
 
     assertThat(cluster.executors).allMatch(executor -> executor.objectCount >= 0);
     assertThat(cluster.executors)

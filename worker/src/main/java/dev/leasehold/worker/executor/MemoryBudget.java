@@ -152,7 +152,7 @@ final class MemoryBudget {
       worker.requestIdleRelease();
     }
     return workerBytes + growthBytes <= NO_GRANTS_PERCENT * percentBytes
-        && worker.getNonIdleBytes() + growthBytes <= percent * percentBytes;
+        && worker.getNonIdleBytes() - worker.getCopyBytes() + growthBytes <= percent * percentBytes;
   }
 
   Set<Activation> listLargeActivations() {
