@@ -1,5 +1,6 @@
 package dev.leasehold.worker;
 
+import dev.leasehold.transport.machine.StallMeter;
 import dev.leasehold.protocol.control.CellAssignment;
 import dev.leasehold.protocol.control.CostReport;
 import dev.leasehold.protocol.control.FunctionActivity;
@@ -74,6 +75,7 @@ public final class WorkerNode implements AutoCloseable {
       int number,
       int slot) {}
 
+  private final StallMeter stallMeter = StallMeter.startMeter();
   private final WorkerConfig config;
   private final Network network;
   private final ReleaseSource releaseSource;
@@ -124,6 +126,7 @@ public final class WorkerNode implements AutoCloseable {
             config.zone(),
             leaseRouter,
             new ClusterRouter(leaseLoop, network, config.storeAddresses()));
+    leaseRenewer.setStallMeter(stallMeter::getStallPermille);
     gatewayLinks = new GatewayLinks(leaseRenewer);
     membership = new CellMembership(leaseRenewer, gatewayLinks, this::serveShards);
   }
@@ -301,6 +304,7 @@ public final class WorkerNode implements AutoCloseable {
     executors.forEach(WorkerNode::closeResources);
     HeapUsage.removePauseListener(leaseRenewer);
     leaseRenewer.close();
+    stallMeter.close();
     leaseLoop.close();
     background.shutdown();
   }

@@ -259,9 +259,10 @@ public sealed interface WorkerMessage extends Message {
    *
    * @param hasLease whether a lease of this shard is valid, or was within the least lease duration
    * @param hasPaused whether a {@link Renew} has announced a pause since the previous reply
+   * @param stallPermille the share of recent time in which the worker waited for a processor
    */
   @Tag(243)
-  record ProbeReply(boolean hasLease, boolean hasPaused) implements WorkerMessage {}
+  record ProbeReply(boolean hasLease, boolean hasPaused, int stallPermille) implements WorkerMessage {}
 
   /** Executor to leader: the leader may move these objects. It refuses without an answer. */
   @Tag(70)

@@ -77,7 +77,7 @@ final class ExecutorModel {
   double countRoom(double level, double ordinaryLoad) {
     return Math.min(
         countSteps(level - costlyLoad - ordinaryLoad, loadSlope),
-        countSteps(level - pressurePerByte * (heap.costlyBytes + heap.ordinaryBytes), memorySlope));
+        countSteps(level - getMemoryPressure(), memorySlope));
   }
 
   private static double countSteps(double distance, double slope) {
@@ -103,8 +103,12 @@ final class ExecutorModel {
     return costlyLoad + state.load().mean();
   }
 
+  double getMemoryPressure() {
+    return pressurePerByte * (heap.costlyBytes + heap.ordinaryBytes);
+  }
+
   boolean isMemoryShort() {
-    return pressurePerByte * (heap.costlyBytes + heap.ordinaryBytes) >= MEMORY_PRESSURE * SHORT_MEMORY_USAGE;
+    return getMemoryPressure() >= MEMORY_PRESSURE * SHORT_MEMORY_USAGE;
   }
 
   /** Returns the load of {@code objectCount} of its ordinary objects. */
@@ -115,7 +119,16 @@ final class ExecutorModel {
 
   /** Returns the load that would remain without this shard's ordinary objects. */
   double getFixedLoad() {
-    return costlyLoad + Math.max(0, state.load().mean() - loadSlope * state.objectCount());
+    return computeFixedLoad(state.load().mean());
+  }
+
+  /** Recent reports may still count a hot object as ordinary, and it may have left since. */
+  double getLeastFixedLoad() {
+    return computeFixedLoad(state.load().low());
+  }
+
+  private double computeFixedLoad(double ordinaryLoad) {
+    return costlyLoad + Math.max(0, ordinaryLoad - loadSlope * state.objectCount());
   }
 
   /** As {@link #getFixedLoad}, for the pressure of memory. */

@@ -16,11 +16,17 @@ public final class HealthComparison {
 
   private static final long LATE_MARGIN_NANOS = 15_000_000;
 
-  // A late round trip adds its duration and the time that it stands for to a worker's score, and
-  // a timely one subtracts a part of that time. One pause of any length is not enough.
+  // A late round trip adds to a worker's score, and a timely one subtracts a part of the time that
+  // it stands for. One pause of any length is not enough.
   private static final long SLOW_SCORE_NANOS = 1_600_000_000L;
   private static final long MAX_SCORE_STEP_NANOS = 600_000_000L;
   private static final double RECOVERY_RATE = 0.35;
+
+  // A round trip counts in full if it is this much too long, or its worker hardly runs. Steal time
+  // causes shorter delays for 20 s and more, which cost less than moving all objects away and back.
+  private static final long SEVERE_EXCESS_NANOS = 150_000_000;
+  private static final int SEVERE_STALL_PERMILLE = 650;
+  private static final double MODERATE_RATE = 0.08;
 
   private static final long MIN_CHANGE_INTERVAL_NANOS = 1_000_000_000L;
   private static final long MIN_PROBATION_NANOS = 10_000_000_000L;
@@ -70,12 +76,18 @@ public final class HealthComparison {
   }
 
   /** Adds a round trip that stands for the last {@code intervalNanos}. */
-  public void addRoundTrip(Health health, long roundTripNanos, long intervalNanos) {
-    boolean isLate = roundTripNanos > LATE_FACTOR * getTypicalNanos(health) + LATE_MARGIN_NANOS;
-    long stepNanos =
-        isLate
-            ? Math.min(MAX_SCORE_STEP_NANOS, intervalNanos + roundTripNanos)
-            : (long) (-RECOVERY_RATE * intervalNanos);
+  public void addRoundTrip(Health health, long roundTripNanos, long intervalNanos, int stallPermille) {
+    long excessNanos = roundTripNanos - LATE_FACTOR * getTypicalNanos(health) - LATE_MARGIN_NANOS;
+    long stepNanos;
+    if (excessNanos <= 0) {
+      stepNanos = (long) (-RECOVERY_RATE * intervalNanos);
+    } else if (stallPermille >= SEVERE_STALL_PERMILLE) {
+      stepNanos = MAX_SCORE_STEP_NANOS;
+    } else if (excessNanos >= SEVERE_EXCESS_NANOS) {
+      stepNanos = Math.min(MAX_SCORE_STEP_NANOS, intervalNanos + roundTripNanos);
+    } else {
+      stepNanos = (long) (MODERATE_RATE * intervalNanos);
+    }
     health.scoreNanos = Math.clamp(health.scoreNanos + stepNanos, 0, SLOW_SCORE_NANOS * 5 / 4);
     health.meanNanos +=
         (roundTripNanos - health.meanNanos) / (health.meanNanos == 0 ? 1 : AVERAGED_COUNT);

@@ -33,6 +33,9 @@ public final class PlacementPlanner {
   /** A lower load is largely fixed overhead, and delays little. */
   private static final double MIN_PRESSURE = 0.5;
 
+  /** Above this level, as while all code is cold, moves would only add to the load of all. */
+  private static final double MAX_BALANCED_PRESSURE = 0.8;
+
   private static final double TOLERANCE = 0.15;
   private static final double PEER_TOLERANCE = 0.1;
   private static final double CONVERGED_TOLERANCE = 0.02;
@@ -76,12 +79,14 @@ public final class PlacementPlanner {
   private final List<ExecutorModel> models = new ArrayList<>();
   private final double objectCount;
   private final double meanCount;
+  private final boolean hasIdleExecutor;
 
   private PlacementPlanner(int shardId, List<ExecutorState> executors, long unownedCount) {
     this.shardId = shardId;
     double ownedCount = sum(executors, ExecutorState::objectCount);
     objectCount = ownedCount + unownedCount;
     meanCount = objectCount / Math.max(1, executors.size());
+    hasIdleExecutor = executors.stream().anyMatch(executor -> executor.costlyObjects().isEmpty() && executor.load().mean() < MIN_PRESSURE);
     Map<String, ExecutorModel.Heap> heaps = createHeaps(executors);
     double dampedCount = LoadEstimator.dampCount(ownedCount, objectCount);
     ExecutorModel.Means means =
@@ -212,7 +217,7 @@ public final class PlacementPlanner {
     boolean isForLoad = object.load() >= CostTracker.MIN_LOAD / 2;
     boolean isForMemory = source.getMemoryPressure(object) >= CostTracker.MIN_LOAD / 2;
     double pressure =
-        Math.max(isForLoad ? source.getFixedLoad() : 0, isForMemory ? source.getFixedMemory() : 0);
+        Math.max(isForLoad ? source.getLeastFixedLoad() : 0, isForMemory ? source.getFixedMemory() : 0);
     if (pressure <= level.pressure() * (1 + TOLERANCE)) {
       return null;
     }
@@ -271,9 +276,14 @@ public final class PlacementPlanner {
     int count = state.objectCount();
     double maxCount = level.scale(1 + TOLERANCE).computeCapacity(model, model.getLowLoad());
     double minCount = computeMinCount(model, level, TOLERANCE);
-    if (count > maxCount + (maxCount > 0 ? TOLERATED_OBJECT_COUNT : 0)
+    boolean mayShed =
+        level.pressure() <= MAX_BALANCED_PRESSURE
+            || !state.costlyObjects().isEmpty()
+            || model.getMemoryPressure() > level.pressure()
+            || (state.load().isSaturated() && hasIdleExecutor);
+    if (mayShed && (count > maxCount + (maxCount > 0 ? TOLERATED_OBJECT_COUNT : 0)
         || (state.trend() == Trend.SHEDDING
-            && count - 1 >= computeTarget(model, level.scale(1 + CONVERGED_TOLERANCE)))) {
+            && count - 1 >= computeTarget(model, level.scale(1 + CONVERGED_TOLERANCE))))) {
       return Trend.SHEDDING;
     }
     return (state.mayFill()

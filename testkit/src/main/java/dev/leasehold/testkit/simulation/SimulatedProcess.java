@@ -23,6 +23,8 @@ final class SimulatedProcess implements EventLoop {
   private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();
   private long clockOffsetMillis;
   private boolean isPaused;
+  private double pausedShare;
+  private long pausedShareNanos;
   private boolean isKilled;
   private boolean isOnReaderThread;
   private long blockingReadCount;
@@ -46,7 +48,20 @@ final class SimulatedProcess implements EventLoop {
     deferredTasks.clear();
   }
 
+  /** Returns the share of about the last second in which the process was paused. */
+  int getStallPermille() {
+    updatePausedShare();
+    return (int) (1000 * pausedShare);
+  }
+
+  private void updatePausedShare() {
+    double weight = 1 - Math.exp((double) (pausedShareNanos - scheduler.getNanoTime()) / Scheduler.SECOND);
+    pausedShare += ((isPaused ? 1 : 0) - pausedShare) * weight;
+    pausedShareNanos = scheduler.getNanoTime();
+  }
+
   void pause() {
+    updatePausedShare();
     isPaused = true;
   }
 
@@ -55,6 +70,7 @@ final class SimulatedProcess implements EventLoop {
   }
 
   void resume() {
+    updatePausedShare();
     isPaused = false;
     while (!deferredTasks.isEmpty()) {
       deferredTasks.remove().run();

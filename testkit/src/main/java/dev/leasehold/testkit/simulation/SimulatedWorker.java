@@ -45,6 +45,7 @@ final class SimulatedWorker extends SimulatedApiNode {
       WorkerMetrics metrics,
       Consumer<ScriptLogEntry> scriptLog) {
     super(NodeRole.WORKER, process, leaseRouter, routerFactory, network);
+    renewer.setStallMeter(process::getStallPermille);
     executorThread = new SimulatedThread(process);
     memory =
         new WorkerMemory(

@@ -84,7 +84,7 @@ class PlacementTest extends PlacementTestBase {
 
   @Test
   void givesEachHotObjectAnExecutorToItself() {
-    cluster.workers.values().forEach(worker -> worker.executorThread.setTurnCostNanos(170_000));
+    cluster.workers.values().forEach(worker -> worker.executorThread.setTurnCostNanos(210_000));
     Map<Integer, String> initialOwners = findOwners();
     List<Integer> hotBoxes =
         initialOwners.keySet().stream()

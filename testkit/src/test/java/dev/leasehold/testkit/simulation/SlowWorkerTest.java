@@ -19,13 +19,32 @@ class SlowWorkerTest extends PlacementTestBase {
   }
 
   @ParameterizedTest
-  @CsvSource({"60, false", "300, false", "600, false", "1200, true", "1800, true"})
+  @CsvSource({"200, false", "300, false", "600, false", "1200, true", "1800, true"})
   void leavesAWorkerOnASlowLink(long roundTripMillis, boolean expectsExpiry) {
     cluster.network.setExtraLatency(SLOW_WORKER, () -> roundTripMillis * MILLISECOND / 2);
 
     assertNormalAfterFiveSeconds();
 
     assertThat(countExpiries() > 0).isEqualTo(expectsExpiry);
+  }
+
+  @Test
+  void leavesAModeratelySlowWorkerOnlyOnceThatHasLasted() {
+    cluster.network.setExtraLatency(SLOW_WORKER, () -> 30 * MILLISECOND);
+    assertThat(countMoves(() -> runForSeconds(15))).isZero();
+
+    runForSeconds(10);
+
+    assertThat(countObjects(SLOW_WORKER)).isZero();
+  }
+
+  @Test
+  void movesNothingBecauseOfStealTime() {
+    // As on virtual machines whose round trips averaged 26 to 66 ms, against their peers' 5.
+    cluster.workers.keySet().forEach(name -> cluster.network.setExtraLatency(name, () -> 5 * MILLISECOND / 2));
+    cluster.network.setExtraLatency(SLOW_WORKER, () -> (long) (cluster.random.nextExponential() * 12 * MILLISECOND));
+
+    assertThat(countMoves(() -> runForSeconds(120))).isZero();
   }
 
   @Test

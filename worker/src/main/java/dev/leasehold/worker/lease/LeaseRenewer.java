@@ -3,6 +3,7 @@ package dev.leasehold.worker.lease;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.function.IntSupplier;
 import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.control.NodeRole;
 import dev.leasehold.protocol.shard.Frame;
@@ -69,6 +70,7 @@ public final class LeaseRenewer implements AutoCloseable, HeapUsage.PauseListene
 
   private @Nullable Pause pause;
   private volatile boolean isClosed;
+  private volatile IntSupplier stallMeter = () -> 0;
 
   /** {@code confirmation} completes once {@code pendingShardIds} is empty. */
   private record Pause(
@@ -116,6 +118,11 @@ public final class LeaseRenewer implements AutoCloseable, HeapUsage.PauseListene
     router.start(_ -> new LeaderListener());
     fallbackRouter.start(_ -> new FallbackListener());
     loop.execute(this::renewLeases);
+  }
+
+  /** Sets the source of {@link WorkerMessage.ProbeReply#stallPermille}. */
+  public void setStallMeter(IntSupplier getStallPermille) {
+    stallMeter = getStallPermille;
   }
 
   public ClusterClock getClock() {
@@ -344,7 +351,7 @@ public final class LeaseRenewer implements AutoCloseable, HeapUsage.PauseListene
     boolean hasLease =
         getLeases(shardId).stream()
             .anyMatch(lease -> lease.wasValidWithin(WorkerMessage.MIN_LEASE_NANOS, nowNanos));
-    fallback.link.send(new WorkerMessage.ProbeReply(hasLease, fallback.hasPaused));
+    fallback.link.send(new WorkerMessage.ProbeReply(hasLease, fallback.hasPaused, stallMeter.getAsInt()));
     fallback.hasPaused = pause != null;
   }
 

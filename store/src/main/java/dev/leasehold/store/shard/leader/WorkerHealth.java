@@ -56,6 +56,7 @@ final class WorkerHealth {
     boolean isProbeOpen;
     long probeNanos;
     long sampleNanos;
+    int stallPermille;
 
     /** Whether the latest reply reported no lease. It then cannot release its objects. */
     boolean hasLapsed;
@@ -117,6 +118,7 @@ final class WorkerHealth {
       Worker worker = workersByLink.get(link);
       if (worker != null && worker.isProbeOpen) {
         worker.isProbeOpen = false;
+        worker.stallPermille = reply.stallPermille();
         worker.hasLapsed = !reply.hasLease() && !reply.hasPaused();
         if (!reply.hasPaused()) {
           addSample(worker, arrivalNanos);
@@ -133,7 +135,7 @@ final class WorkerHealth {
 
   private void addSample(Worker worker, long nowNanos) {
     comparison.addRoundTrip(
-        worker.health, nowNanos - worker.probeNanos, Math.max(0, nowNanos - worker.sampleNanos));
+        worker.health, nowNanos - worker.probeNanos, Math.max(0, nowNanos - worker.sampleNanos), worker.stallPermille);
     worker.sampleNanos = nowNanos;
   }
 
