@@ -172,6 +172,9 @@ final class AdmissionControl {
   void stopRootIfLate(Activation activation, Input.FromObject input) {
     long delayNanos = getDelayNanos(activation, input);
     if (delayNanos > overloadDelayNanos && beginsCommandWork(input)) {
+      if (findThrottle(requireNonNull(input.root())) != null) {
+        lateChains.continueOverload();
+      }
       lateChains.recordDelay(
           activation.registration,
           requireNonNull(input.root()),

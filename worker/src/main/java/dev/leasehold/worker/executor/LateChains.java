@@ -58,6 +58,14 @@ final class LateChains {
     queuedCount += difference;
   }
 
+  /**
+   * Call it for a late message whose root is stopped already. Its receiver may have moved here with
+   * its backlog, and the previous executor will soon release that root.
+   */
+  void continueOverload() {
+    overload.recordDelay(Long.MAX_VALUE, clock.getNanoTime());
+  }
+
   /** Counts a late call or send of the command {@code root}, which is about to run. */
   void recordDelay(ShardRegistration registration, ChainRoot root, Chain chain, long delayNanos) {
     if (root.objectId().startsWith(RuntimeTypes.PREFIX)) {
