@@ -1,7 +1,12 @@
 package dev.leasehold.store.planner;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.Arrays;
+import java.io.InputStream;
+import java.io.IOException;
 import dev.leasehold.store.planner.ModelCluster.Executor;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -135,6 +140,28 @@ class PlacementPlannerTest {
 
     // Following each of the 60 slow periods would move 20,000 objects.
     assertThat(cluster.runForSeconds(3_600)).isLessThan(12 * 20_000);
+  }
+
+  /** Each line has the reported loads of one executor of the benchmark's world, under steal time. */
+  @Test
+  void movesNothingUnderRecordedNoise() throws IOException {
+    List<double[]> recordings;
+    try (InputStream input = getClass().getResourceAsStream("recorded-loads.txt")) {
+      recordings =
+          new String(input.readAllBytes(), UTF_8)
+              .lines()
+              .map(line -> Arrays.stream(line.split(" ")).mapToDouble(Double::parseDouble).toArray())
+              .toList();
+    }
+    cluster.addExecutors(recordings.size(), 10_000);
+    cluster.loadPerObject = 0.6 / 10_000;
+    cluster.noise =
+        executor -> {
+          double[] loads = recordings.get(executor.index);
+          return loads[cluster.round % loads.length] / Arrays.stream(loads).average().orElseThrow();
+        };
+
+    assertThat(cluster.runForSeconds(600)).isZero();
   }
 
   static IntStream listSeeds() {
