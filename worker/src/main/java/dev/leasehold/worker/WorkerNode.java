@@ -1,6 +1,5 @@
 package dev.leasehold.worker;
 
-import dev.leasehold.transport.machine.StallMeter;
 import dev.leasehold.protocol.control.CellAssignment;
 import dev.leasehold.protocol.control.CostReport;
 import dev.leasehold.protocol.control.FunctionActivity;
@@ -13,6 +12,7 @@ import dev.leasehold.script.ScriptEngine;
 import dev.leasehold.script.limits.HeapUsage;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.Network;
+import dev.leasehold.transport.machine.StallMeter;
 import dev.leasehold.transport.netty.NettyEventLoop;
 import dev.leasehold.transport.netty.NettyNetwork;
 import dev.leasehold.worker.executor.CostReports;

@@ -262,7 +262,8 @@ public sealed interface WorkerMessage extends Message {
    * @param stallPermille the share of recent time in which the worker waited for a processor
    */
   @Tag(243)
-  record ProbeReply(boolean hasLease, boolean hasPaused, int stallPermille) implements WorkerMessage {}
+  record ProbeReply(boolean hasLease, boolean hasPaused, int stallPermille)
+      implements WorkerMessage {}
 
   /** Executor to leader: the leader may move these objects. It refuses without an answer. */
   @Tag(70)

@@ -6,7 +6,8 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * Predicts the <em>pressure</em> on one executor: the higher of its load and its weighted memory usage. Each is linear in the number of ordinary objects.
+ * Predicts the <em>pressure</em> on one executor: the higher of its load and its weighted memory
+ * usage. Each is linear in the number of ordinary objects.
  */
 final class ExecutorModel {
   /**
@@ -73,7 +74,10 @@ final class ExecutorModel {
         : Math.clamp(ratio, 1 / MAX_SPEED_RATIO, MAX_SPEED_RATIO);
   }
 
-  /** Returns how many more ordinary objects fit below the pressure {@code level}, if the present ones cause {@code ordinaryLoad}. */
+  /**
+   * Returns how many more ordinary objects fit below the pressure {@code level}, if the present
+   * ones cause {@code ordinaryLoad}.
+   */
   double countRoom(double level, double ordinaryLoad) {
     return Math.min(
         countSteps(level - costlyLoad - ordinaryLoad, loadSlope),

@@ -76,7 +76,8 @@ public final class HealthComparison {
   }
 
   /** Adds a round trip that stands for the last {@code intervalNanos}. */
-  public void addRoundTrip(Health health, long roundTripNanos, long intervalNanos, int stallPermille) {
+  public void addRoundTrip(
+      Health health, long roundTripNanos, long intervalNanos, int stallPermille) {
     long excessNanos = roundTripNanos - LATE_FACTOR * getTypicalNanos(health) - LATE_MARGIN_NANOS;
     long stepNanos;
     if (excessNanos <= 0) {

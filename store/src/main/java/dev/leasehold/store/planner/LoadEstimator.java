@@ -88,7 +88,6 @@ public final class LoadEstimator {
     return new Load(
         Math.max(0, low - computeMargin(lowCount)),
         median,
-        
         reportCount >= RECENT_COUNT,
         saturatedCount > 0);
   }

@@ -2,7 +2,6 @@ package dev.leasehold.store.planner;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.function.DoubleFunction;
 import dev.leasehold.store.planner.ExecutorState.CostlyObject;
 import dev.leasehold.store.planner.ExecutorState.Trend;
 import dev.leasehold.store.planner.PlacementPlan.Allowance;
@@ -15,6 +14,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.DoubleFunction;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -23,11 +23,11 @@ import org.jspecify.annotations.Nullable;
  * no promise depends on it. See journal/decisions/execution/placement-planner.md.
  *
  * <p>It evens out the executors' pressure (see {@link ExecutorModel}), and below {@link
- * #MIN_PRESSURE} their object counts. The <em>level</em> is the lowest pressure and count at which all
- * ordinary objects fit. Costly objects move one by one, from executors that they alone put above the
- * level. Ordinary ones move in bulk, once an executor is outside the tolerance; to shed them,
- * even by the lowest estimate of its load. Objects that follow their peers stay within a narrower range, so
- * that no move undoes another.
+ * #MIN_PRESSURE} their object counts. The <em>level</em> is the lowest pressure and count at which
+ * all ordinary objects fit. Costly objects move one by one, from executors that they alone put
+ * above the level. Ordinary ones move in bulk, once an executor is outside the tolerance; to shed
+ * them, even by the lowest estimate of its load. Objects that follow their peers stay within a
+ * narrower range, so that no move undoes another.
  */
 public final class PlacementPlanner {
   /** A lower load is largely fixed overhead, and delays little. */
@@ -69,9 +69,13 @@ public final class PlacementPlanner {
       return new Level(factor * pressure, factor * objectCount);
     }
 
-    /** Returns the ordinary objects that {@code model} may have, if its present ones cause {@code load}. */
+    /**
+     * Returns the ordinary objects that {@code model} may have, if its present ones cause {@code
+     * load}.
+     */
     double computeCapacity(ExecutorModel model, double load) {
-      return Math.clamp(model.state.objectCount() + model.countRoom(pressure, load), 0, objectCount);
+      return Math.clamp(
+          model.state.objectCount() + model.countRoom(pressure, load), 0, objectCount);
     }
   }
 
@@ -86,7 +90,11 @@ public final class PlacementPlanner {
     double ownedCount = sum(executors, ExecutorState::objectCount);
     objectCount = ownedCount + unownedCount;
     meanCount = objectCount / Math.max(1, executors.size());
-    hasIdleExecutor = executors.stream().anyMatch(executor -> executor.costlyObjects().isEmpty() && executor.load().mean() < MIN_PRESSURE);
+    hasIdleExecutor =
+        executors.stream()
+            .anyMatch(
+                executor ->
+                    executor.costlyObjects().isEmpty() && executor.load().mean() < MIN_PRESSURE);
     Map<String, ExecutorModel.Heap> heaps = createHeaps(executors);
     double dampedCount = LoadEstimator.dampCount(ownedCount, objectCount);
     ExecutorModel.Means means =
@@ -160,7 +168,8 @@ public final class PlacementPlanner {
 
   private Level findLevel() {
     double pressure = findLeastFit(MIN_PRESSURE, value -> new Level(value, Double.MAX_VALUE));
-    return new Level(pressure, findLeastFit(Math.max(1, meanCount), value -> new Level(pressure, value)));
+    return new Level(
+        pressure, findLeastFit(Math.max(1, meanCount), value -> new Level(pressure, value)));
   }
 
   /** Returns the least value from {@code minValue} on at whose level the objects fit. */
@@ -217,7 +226,8 @@ public final class PlacementPlanner {
     boolean isForLoad = object.load() >= CostTracker.MIN_LOAD / 2;
     boolean isForMemory = source.getMemoryPressure(object) >= CostTracker.MIN_LOAD / 2;
     double pressure =
-        Math.max(isForLoad ? source.getLeastFixedLoad() : 0, isForMemory ? source.getFixedMemory() : 0);
+        Math.max(
+            isForLoad ? source.getLeastFixedLoad() : 0, isForMemory ? source.getFixedMemory() : 0);
     if (pressure <= level.pressure() * (1 + TOLERANCE)) {
       return null;
     }
@@ -264,11 +274,13 @@ public final class PlacementPlanner {
   }
 
   /**
-   * An executor asks for objects only up to the mean count, which has no noise. Beyond that, it gets
-   * those that others must shed.
+   * An executor asks for objects only up to the mean count, which has no noise. Beyond that, it
+   * gets those that others must shed.
    */
   private double computeMinCount(ExecutorModel model, Level level, double tolerance) {
-    return new Level(level.pressure(), meanCount).scale(1 - tolerance).computeCapacity(model, model.getHighLoad());
+    return new Level(level.pressure(), meanCount)
+        .scale(1 - tolerance)
+        .computeCapacity(model, model.getHighLoad());
   }
 
   private Trend findTrend(ExecutorModel model, Level level) {
@@ -281,9 +293,10 @@ public final class PlacementPlanner {
             || !state.costlyObjects().isEmpty()
             || model.getMemoryPressure() > level.pressure()
             || (state.load().isSaturated() && hasIdleExecutor);
-    if (mayShed && (count > maxCount + (maxCount > 0 ? TOLERATED_OBJECT_COUNT : 0)
-        || (state.trend() == Trend.SHEDDING
-            && count - 1 >= computeTarget(model, level.scale(1 + CONVERGED_TOLERANCE))))) {
+    if (mayShed
+        && (count > maxCount + (maxCount > 0 ? TOLERATED_OBJECT_COUNT : 0)
+            || (state.trend() == Trend.SHEDDING
+                && count - 1 >= computeTarget(model, level.scale(1 + CONVERGED_TOLERANCE))))) {
       return Trend.SHEDDING;
     }
     return (state.mayFill()

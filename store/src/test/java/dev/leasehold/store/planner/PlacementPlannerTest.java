@@ -3,11 +3,11 @@ package dev.leasehold.store.planner;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
-import java.util.Arrays;
-import java.io.InputStream;
-import java.io.IOException;
 import dev.leasehold.store.planner.ModelCluster.Executor;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Function;
@@ -142,7 +142,9 @@ class PlacementPlannerTest {
     assertThat(cluster.runForSeconds(3_600)).isLessThan(12 * 20_000);
   }
 
-  /** Each line has the reported loads of one executor of the benchmark's world, under steal time. */
+  /**
+   * Each line has the reported loads of one executor of the benchmark's world, under steal time.
+   */
   @Test
   void movesNothingUnderRecordedNoise() throws IOException {
     List<double[]> recordings;
@@ -150,7 +152,8 @@ class PlacementPlannerTest {
       recordings =
           new String(input.readAllBytes(), UTF_8)
               .lines()
-              .map(line -> Arrays.stream(line.split(" ")).mapToDouble(Double::parseDouble).toArray())
+              .map(
+                  line -> Arrays.stream(line.split(" ")).mapToDouble(Double::parseDouble).toArray())
               .toList();
     }
     cluster.addExecutors(recordings.size(), 10_000);
@@ -202,7 +205,8 @@ class PlacementPlannerTest {
     assertThat(cluster.executors)
         .allMatch(executor -> executor.objectCount * cluster.bytesPerObject < executor.limitBytes);
     // An executor at the edge of the tolerance may cross it once. An oscillation would recur.
-    assertThat(Math.min(cluster.runForSeconds(300), cluster.runForSeconds(300))).isLessThanOrEqualTo(objectCount / 50 + 5);
+    assertThat(Math.min(cluster.runForSeconds(300), cluster.runForSeconds(300)))
+        .isLessThanOrEqualTo(objectCount / 50 + 5);
     assertThat(cluster.executors).allMatch(executor -> cluster.getDemand(executor) < 1);
   }
 

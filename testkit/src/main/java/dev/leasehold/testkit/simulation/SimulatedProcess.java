@@ -55,7 +55,8 @@ final class SimulatedProcess implements EventLoop {
   }
 
   private void updatePausedShare() {
-    double weight = 1 - Math.exp((double) (pausedShareNanos - scheduler.getNanoTime()) / Scheduler.SECOND);
+    double weight =
+        1 - Math.exp((double) (pausedShareNanos - scheduler.getNanoTime()) / Scheduler.SECOND);
     pausedShare += ((isPaused ? 1 : 0) - pausedShare) * weight;
     pausedShareNanos = scheduler.getNanoTime();
   }

@@ -41,8 +41,12 @@ class SlowWorkerTest extends PlacementTestBase {
   @Test
   void movesNothingBecauseOfStealTime() {
     // As on virtual machines whose round trips averaged 26 to 66 ms, against their peers' 5.
-    cluster.workers.keySet().forEach(name -> cluster.network.setExtraLatency(name, () -> 5 * MILLISECOND / 2));
-    cluster.network.setExtraLatency(SLOW_WORKER, () -> (long) (cluster.random.nextExponential() * 12 * MILLISECOND));
+    cluster
+        .workers
+        .keySet()
+        .forEach(name -> cluster.network.setExtraLatency(name, () -> 5 * MILLISECOND / 2));
+    cluster.network.setExtraLatency(
+        SLOW_WORKER, () -> (long) (cluster.random.nextExponential() * 12 * MILLISECOND));
 
     assertThat(countMoves(() -> runForSeconds(120))).isZero();
   }

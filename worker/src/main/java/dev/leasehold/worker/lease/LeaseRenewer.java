@@ -3,7 +3,6 @@ package dev.leasehold.worker.lease;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import java.util.function.IntSupplier;
 import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.control.NodeRole;
 import dev.leasehold.protocol.shard.Frame;
@@ -22,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -351,7 +351,8 @@ public final class LeaseRenewer implements AutoCloseable, HeapUsage.PauseListene
     boolean hasLease =
         getLeases(shardId).stream()
             .anyMatch(lease -> lease.wasValidWithin(WorkerMessage.MIN_LEASE_NANOS, nowNanos));
-    fallback.link.send(new WorkerMessage.ProbeReply(hasLease, fallback.hasPaused, stallMeter.getAsInt()));
+    fallback.link.send(
+        new WorkerMessage.ProbeReply(hasLease, fallback.hasPaused, stallMeter.getAsInt()));
     fallback.hasPaused = pause != null;
   }
 

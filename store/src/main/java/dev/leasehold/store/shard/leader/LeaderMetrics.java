@@ -124,8 +124,14 @@ final class LeaderMetrics {
   }
 
   void addPlanner(GroupMoves moves, WorkerHealth health) {
-    addCounter("leasehold.shard.planned.moves", "Objects that began to move for balance", _ -> moves.getMoveCount());
-    addGauge("leasehold.shard.slow.workers", "Workers that get no objects because they are slow", _ -> health.countSlowWorkers());
+    addCounter(
+        "leasehold.shard.planned.moves",
+        "Objects that began to move for balance",
+        _ -> moves.getMoveCount());
+    addGauge(
+        "leasehold.shard.slow.workers",
+        "Workers that get no objects because they are slow",
+        _ -> health.countSlowWorkers());
   }
 
   private void addTimer(String name, String description, Tags timerTags, DurationSum durations) {

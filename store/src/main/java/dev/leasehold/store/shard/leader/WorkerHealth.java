@@ -135,7 +135,10 @@ final class WorkerHealth {
 
   private void addSample(Worker worker, long nowNanos) {
     comparison.addRoundTrip(
-        worker.health, nowNanos - worker.probeNanos, Math.max(0, nowNanos - worker.sampleNanos), worker.stallPermille);
+        worker.health,
+        nowNanos - worker.probeNanos,
+        Math.max(0, nowNanos - worker.sampleNanos),
+        worker.stallPermille);
     worker.sampleNanos = nowNanos;
   }
 
@@ -228,7 +231,8 @@ final class WorkerHealth {
     if (!isSlow
         || worker.sessions.stream().allMatch(session -> session.registration.objects.isEmpty())) {
       worker.evacuationStartNanos = nowNanos;
-    } else if (worker.health.isLate() && nowNanos - worker.evacuationStartNanos >= worker.getEvacuationTimeoutNanos()) {
+    } else if (worker.health.isLate()
+        && nowNanos - worker.evacuationStartNanos >= worker.getEvacuationTimeoutNanos()) {
       worker.sessions.forEach(
           session -> session.mustExpire |= !session.registration.objects.isEmpty());
     } else if (!worker.isEvacuating) {
