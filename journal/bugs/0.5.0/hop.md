@@ -23,3 +23,11 @@ passed only because moves happened to divide that backlog.
 
 **Fix.** It also counts the wait of a message that would arrive now: the queued calls and sends of commands, times their mean turn. Their share of the executor is measured from the first late one, and not over the
 last 4 to 8 s. That alone did not fix the test. The twentyfold case still fails.
+
+## A malformed frame after a link's opening left its connection open
+
+**Found by** `ContractClusterTest.keepsServingAfterMalformedRequestsAndFrames`, before any release had it.
+
+**Cause.** Frames that wait for their link were handled in a task of their own, outside the listener's error handling. An exception dropped the following frames without a close, and kept their input budget.
+
+**Fix.** `GroupHost.releaseHeldFrames` returns the budget of all, and closes the connection.

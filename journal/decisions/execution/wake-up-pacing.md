@@ -1,6 +1,6 @@
 # Waking threads less often
 
-Version: 0.1.0.
+Version: 0.1.0. Partly superseded by [The timers and thread handoffs of a hop](../store/hop.md).
 
 **Problem.** CPU hardly fell with the load: 21.5 cores at scale 0.6, and 24.5 at scale 1. One hop passes about 15 threads,
 and on this virtual machine a wake-up, with the cold caches after it, costs several times a turn. With spare CPU, batches

@@ -1,6 +1,6 @@
 # One clocked connection per worker
 
-Version: 0.3.0.
+Version: 0.3.0. Partly superseded by [The timers and thread handoffs of a hop](hop.md).
 
 ## Problem
 

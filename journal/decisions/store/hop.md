@@ -85,3 +85,10 @@ The client reports how long its own thread was busy before it read a frame, and 
 - **That batching can follow from load alone,** as the design said. Both variants without a period were built. They take whatever CPU is idle, and on a shared machine that is the executors' reserve.
 - **That a concurrent collector would now remove the tail.** With generational Shenandoah on the workers, ticks fell to 100,000 a second and commands took seconds. G1 pauses a worker for 13 ms (at most 71) about every 2.5 s.
 - **That JRaft's proposal thread matters.** Bypassing it changed no commit time measurably, and needs reflection.
+- **That the limit of 4,000 frames a second could fall.** The mesh at scale 0.03, with 3 shards and 7 JVMs on 8 cores, is contended but stays just below it. It took 31 / 154 ms on 5.2 cores before these changes, and 33 / 180 ms on 5.5
+  after them (one run each, with other changes between). With a limit of 1,000 the period rose to 2 ms, but frames fell only from 0.47 to 0.38 per turn, and commands took 54 / 291 ms; with paced entries too, 63 / 344 on 4.9 cores.
+  The host withheld 4 cores in those two runs, so only the frame count is firm: a connection with so few messages collects nothing by waiting.
+
+## Why counter calls used only 5 of 12 cores
+
+Each of the three workers had one gateway thread. At 76,000 calls a second, each was running 72% of the time, and each executor 7%. A worker now has as many gateway threads as executors.
