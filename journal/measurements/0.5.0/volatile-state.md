@@ -22,15 +22,25 @@ Steal time was below 0.1%. All views were correct at the end.
 That is 950 players, or 9,500 signals a second, per core. A signal alone costs much less than a client: the flood added 44,000 a second for 0.1 to 0.2 cores,
 which is close to the noise. With 10 players, a flood of 49,400 signals a second ran on 1.35 cores in all, and commands to its zone took 3.2 / 6.0.
 
+## A crowd
+
+400 players in a 60 m square, each with all 400 in sight, got 15.7 KB/s each. The delay was 89 / 209 with gateways in the workers,
+and 96 / 226 with the gateway above. Steal time was not recorded.
+
 ## Slower configurations
 
-These runs preceded the batching of signals for 3 ms. The first also preceded the limit on a connection's signals, and had a profiler attached.
+The first three runs preceded the batching of signals for 3 ms. The first also preceded the limit on a connection's signals, and had a profiler attached.
 
 | Players | Gateway threads | Steal time | Delay, p50 / p99 | Commands, p50 / p99 | Longest delay of an own move after a kill |
 |---|---|---|---|---|---|
 | 3,750 | 3, in the workers | Not recorded | 123 / 279 | 23 / 74 | 2,032 |
 | 3,750 | 2, in a gateway | 15% | 193 / 444 | 42 / 124 | 627 |
 | 1,000 | 3, in the workers | 24% | 69 / 152 | 6.4 / 54 | 640 |
+| 3,750 | 4, in a gateway | 19% | 172 / 457 | 64 / 241 | 803 |
+| 1,500 | 4, in a gateway | 29% | 85 / 169 | 26 / 79 | |
+
+The last two repeat the runs above with 500 players per generator thread. Their steal time hides any effect of that, so the generator keeps 1,500.
+While one zone of the 3,750 players moved to another worker once a second, the delay was 153 / 334. Only the first run had wrong views.
 
 In the first, the kill also made 1,250 clients reconnect to the two remaining threads, and 12 views ended [wrong](../../bugs/0.5.0/volatile.md).
 

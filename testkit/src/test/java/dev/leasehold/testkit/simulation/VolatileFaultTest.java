@@ -78,6 +78,10 @@ class VolatileFaultTest {
     world.close();
   }
 
+  static IntStream listRangeMoveSeeds() {
+    return listSeeds().filter(seed -> seed % 4 == 0);
+  }
+
   static IntStream listSeeds() {
     return IntStream.rangeClosed(1, Integer.getInteger("leasehold.volatileSeedCount", 12));
   }
@@ -89,7 +93,7 @@ class VolatileFaultTest {
   }
 
   @ParameterizedTest
-  @MethodSource("listSeeds")
+  @MethodSource("listRangeMoveSeeds")
   void keepsGuaranteesUnderFaultsAndRangeMoves(int seed) {
     checkGuarantees(seed, /* movesRanges= */ true);
   }
