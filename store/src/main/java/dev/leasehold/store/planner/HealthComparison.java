@@ -14,6 +14,7 @@ public final class HealthComparison {
   /** A round trip is late above this multiple of the typical one plus the margin. */
   private static final int LATE_FACTOR = 3;
 
+  private static final int MIN_MEAN_FACTOR = 2;
   private static final long LATE_MARGIN_NANOS = 15_000_000;
 
   // A late round trip adds to a worker's score, and a timely one subtracts a part of the time that
@@ -127,7 +128,11 @@ public final class HealthComparison {
       return;
     }
     healthy.stream()
-        .filter(health -> health.isLate() && isDispensable.test(health))
+        // When the leader itself slows down, the scores rise before the typical round trip does.
+        .filter(
+            health ->
+                health.isLate() && health.meanNanos > MIN_MEAN_FACTOR * getTypicalNanos(health))
+        .filter(isDispensable)
         .max(Comparator.comparingLong(Health::getMeanNanos))
         .ifPresent(
             health -> {

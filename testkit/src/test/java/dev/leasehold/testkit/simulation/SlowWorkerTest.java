@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -61,6 +62,16 @@ class SlowWorkerTest extends PlacementTestBase {
     assertNormalAfterFiveSeconds();
 
     assertThat(countExpiries()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0", "1", "2", "3"})
+  void leavesAnIdleWorkerThatLosesPackets(int seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    cluster.network.setExtraLatency(
+        SLOW_WORKER, () -> random.nextInt(20) == 0 ? 200 * MILLISECOND : 0);
+
+    assertNormalAfterFiveSeconds();
   }
 
   @ParameterizedTest

@@ -30,6 +30,12 @@ final class WorkerHealth {
   private static final long MIN_INTERVAL_NANOS = 100_000_000;
   private static final long INTERVAL_NANOS_PER_WORKER = 400_000;
 
+  // Few probes meet few losses. After one that may have met a loss, many follow in quick
+  // succession.
+  private static final long MIN_RETRANSMISSION_NANOS = 190_000_000;
+  private static final long BURST_INTERVAL_NANOS = 10_000_000;
+  private static final int BURST_PROBE_COUNT = 50;
+
   /** A probe that is unanswered while renewals arrive counts as late once in this time. */
   private static final long STALL_NANOS = 600_000_000;
 
@@ -57,6 +63,7 @@ final class WorkerHealth {
     long probeNanos;
     long sampleNanos;
     int stallPermille;
+    int remainingBurstCount;
 
     /** Whether the latest reply reported no lease. It then cannot release its objects. */
     boolean hasLapsed;
@@ -122,6 +129,7 @@ final class WorkerHealth {
         worker.hasLapsed = !reply.hasLease() && !reply.hasPaused();
         if (!reply.hasPaused()) {
           addSample(worker, arrivalNanos);
+          continueBurst(worker, arrivalNanos - worker.probeNanos);
         }
       }
     };
@@ -131,6 +139,16 @@ final class WorkerHealth {
     return workers.values().stream()
         .filter(worker -> worker.wasSlow && !worker.sessions.isEmpty())
         .count();
+  }
+
+  private void continueBurst(Worker worker, long roundTripNanos) {
+    if (roundTripNanos - comparison.getTypicalNanos(worker.health) >= MIN_RETRANSMISSION_NANOS) {
+      worker.remainingBurstCount = BURST_PROBE_COUNT;
+    }
+    if (worker.remainingBurstCount > 0) {
+      worker.remainingBurstCount--;
+      term.schedule(BURST_INTERVAL_NANOS, () -> sendProbe(worker));
+    }
   }
 
   private void addSample(Worker worker, long nowNanos) {
