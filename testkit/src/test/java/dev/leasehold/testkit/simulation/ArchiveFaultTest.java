@@ -77,7 +77,9 @@ class ArchiveFaultTest {
     SimulatedCutSource source = new SimulatedCutSource(cluster, moves::getShardMap);
     Map<Instant, SimulatedBackup> checkers = new LinkedHashMap<>();
     List<String> warnings = new ArrayList<>();
-    while (checkers.size() < CUT_COUNT) {
+    // Faults can abort every move for a while, so the follower goes on until it has seen one.
+    while (checkers.size() < CUT_COUNT || (seed % 2 == 0 && !hasSeveralMaps())) {
+      assertThat(checkers).hasSizeLessThan(10 * CUT_COUNT);
       try (ArchiveWriter writer =
           new ArchiveWriter(
               directory, RETENTION, 256 << random.nextInt(9), Runnable::run, warnings::add)) {
@@ -112,6 +114,14 @@ class ArchiveFaultTest {
       }
     }
     assertThat(mapVersions.size() > 1).isEqualTo(seed % 2 == 0);
+  }
+
+  private boolean hasSeveralMaps() throws IOException {
+    Archive archive = new Archive(directory, Instant::toString);
+    try (CutReader first = archive.openCutAt(archive.listPeriods().getFirst().first());
+        CutReader last = archive.openLatestCut()) {
+      return !first.getShardMap().equals(last.getShardMap());
+    }
   }
 
   /** Returns the IDs of objects that exist from now on. */
