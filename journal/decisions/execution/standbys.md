@@ -18,6 +18,7 @@ the log if that has changed, and the successor reads the tail from a follower. I
 | How the tail arrives | The successor reads it, as in a move | The leader forwards records: work for the sequencer in every turn |
 | After a snapshot | The log is read again. That also frees the nodes which an open copy must keep | Continuing across the cut, which would never free them. Meanwhile there is no standby, for the time of one load |
 | Memory | Only while the worker's objects take under 25% of its heap, so a standby never keeps one from growing. A decline suspends it for 30 s, doubling to 16 min | A budget of its own |
+| A copy that ends its process | A second loss of the standby's worker within a minute suspends it in the same way, so it cannot end one worker after another | |
 | Suspended handlers | Replayed on the copy, which has no host and so can publish nothing | |
 
 ## Cost
@@ -27,7 +28,7 @@ snapshot). The sequencer visits 65,536 headers a second. In the simulator, an un
 
 ## Result
 
-`bench --scale 1 --stored-objects 1 --faults auction-kill` on 32 vCPUs, in the four runs from which the host withheld no CPU: all objects of the auction
+`bench --scale 1 --stored-objects 1 --faults auction-kill` on 32 vCPUs, in the four runs from which the host withheld no CPU (before the planner, and with ticks still catching up): all objects of the auction
 house's worker were loaded at 0.23, 0.24, 0.24 and 0.26 s, about 20 ms after their grants.
 
 **The Recovery figure did not follow: 2.4, 4.0, 4.3 and 11.6 s.** The house had an executor almost to itself (about 100 objects). Its successor
