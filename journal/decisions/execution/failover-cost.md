@@ -45,7 +45,7 @@ violation or a failed command. They include the planner and this version's chang
 
 ## What stands in the way
 
-Every target is missed: 0.5 s for a worker, 0.8 s for a leader, 1.3 s for silence, and twice the steady p99 (it is 2.4 to 4.1 times).
+Every target is missed: 0.5 s for a worker, 0.8 s for a leader, 1.3 s for silence, and twice the steady p99 (it is 2.3 to 4.1 times).
 
 - **The lease is now the first half:** copies are mostly ready by their grants. The sequencer then needs 50 to 90 ms for the command and the grants.
 - **Executors take 0.1 to 0.2 s from the grants to the last load,** for about 1,100 objects each at 25 µs. The guess is their wait for a processor, deoptimized code and a young collection on one of 19.
