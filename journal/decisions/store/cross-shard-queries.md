@@ -27,3 +27,7 @@ A call that would leave the target's shard again is refused too. Each shard boun
 
 While further entries follow, a leader sends at most eight transfers per entry, to the channels that have waited longest. The last entry sends all. There is no timer, and nothing changes up to nine shards. With 64 busy shards a
 message would wait 3.5 further entries on average, for an eighth of the packets. That is a calculation: only the simulator has run it, with 25 shards (`ChannelBatchingTest`).
+
+## Result
+
+In the mesh at scale 0.03 on 3 shards and 8 contended cores, `gather` took 34 ms at the median instead of 40, while `touch`, which is logged, took 35 instead of 29. That is one run each, with other changes between them.

@@ -78,7 +78,7 @@ and the polling of the sequencer's output follow the period. The log needs no ti
 
 The client reports how long its own thread was busy before it read a frame, and the store subtracts that. Long turns would otherwise look like a congested leader.
 
-**Cost.** A worker has a connection per thread instead of one, and an unloaded cluster spends up to a third more CPU on wake-ups.
+**Cost.** A worker has a connection per thread instead of one, and a lightly loaded cluster spends up to half as much CPU again on wake-ups.
 
 ## Wrong guesses
 
@@ -92,3 +92,31 @@ The client reports how long its own thread was busy before it read a frame, and 
 ## Why counter calls used only 5 of 12 cores
 
 Each of the three workers had one gateway thread. At 76,000 calls a second, each was running 72% of the time, and each executor 7%. A worker now has as many gateway threads as executors.
+
+## Results
+
+Each set ran on 32 otherwise idle vCPUs, but not alternately, and the later commits also have the planner and the cheaper failover. No run had a violation.
+
+| The world at scale 1 | Held | p50 / p99, ms | Cores | Acknowledgement; commit, mean ms |
+|---|---|---|---|---|
+| 2,000,000 objects, 09601cec | 0 of 1 | 61 / 252 | 23.1 | 14.7; 5.5 |
+| 2,000,000 objects, 07bc7c77 | 3 of 3 | 23 / 99, 22 / 90, 26 / 114 | 22.0, 21.8, 22.3 | 9.3, 9.6, 10.8; 2.9, 3.0, 3.3 |
+| 515,000 objects and 4 gateways, 69cb86a6 (the host withheld 90 s of CPU from the first) | 3 of 3 | 43 / 227, 17 / 65, 18 / 78 | 21.9, 20.7, 21.2 | 14.2, 7.2, 8.0; 4.0, 2.6, 2.8 |
+
+| Counters on 12 cores | 1c8fbdd1, two windows | 69cb86a6, two runs |
+|---|---|---|
+| Zipf calls a second, 4,096 callers | 107,000 and 112,000, on 5.4 and 5.7 cores | 165,000 and 178,000, on 8.4 |
+| p50 at 5,000 calls/s | 4.8 and 5.4 ms, on 3.6 and 3.3 cores | 1.9 ms, on 5.1 and 4.5 |
+| One object, one caller | 715, 671 a second | 805, 807, 826, 622 |
+| One object, 64 callers; 1,024 | 19,600, 18,200; not measured | 30,100, 29,100; 127,000, 120,000 |
+
+The first row's gain is that of the gateway threads: no switch of the prototype exceeded 110,000. On 8 cores, which the generator shares, they gained nothing, and 64 callers fell from 42,000 to 23,000 (one run each).
+
+## What stands in the way
+
+- **CPU.** At full size the period is still 2 ms, because the machine is still full. Executors use 10 cores and wait 5; gateways use 3.2, two fifths of it writing to clients' sockets; the leader's socket threads use 1.5. Removing `store-link`
+  moved its work to those threads, and saved no core. A p50 of 10 ms needs a period near 0, and that needs idle cores.
+- **The commit's nine handoffs.** It takes 2.5 ms at the median under load. A lone caller's 1 ms is all wake-ups and a sync, with no timer left. JRaft's threads cause three of the nine, and it has no interface to avoid them. Applying an entry ahead of its
+  apply thread would let a snapshot hold more than its index says.
+- **Collections.** A worker's pause of 13 ms each 2.5 s, and a store's of 9 ms, are a third of the target for the p99.
+- **Not measured:** many workers on separate machines, where a leader now has twice the connections.
