@@ -21,4 +21,5 @@ Read these first:
 7. [A restarted replica does not trust its disk](decisions/store/store-recovery-gate.md)
 8. [The deterministic simulator](decisions/testing/simulator.md)
 9. [One prepared handoff for moves and failovers](decisions/execution/prepared-handoff.md)
-10. [Where the time goes at the full load](measurements/0.5.0/first-full-load.md), and [on separate machines](measurements/0.5.0/cells-on-separate-machines.md)
+10. [Where the time goes at the full load](measurements/0.5.0/first-full-load.md), [on separate machines](measurements/0.5.0/failovers-on-separate-machines.md), and [on 1, 4 and 8 shards](measurements/0.5.0/shard-capacity.md)
+11. [Moving ranges between running shards](decisions/store/range-moves.md)

@@ -47,3 +47,24 @@ The last three runs were ended before their final check; no reply was wrong.
 - **The slowest leader sets the latency.** A leader needs 5 of its 8 cores, with the tunnel. When its host withholds 1 to 3, its commit takes 60 to 240 ms, and most chains pass through it. With eight leaders, one nearly always is in that state.
 - **Refusals then make it worse.** Gateways took the long chains for overload and refused calls, clients resent them, and 9 of 20 gateways no longer answered for their metrics. There were four retries per command.
 - **A transfer of leadership did not help.** One shard changed its leader three times in 50 s. An idle follower always looks faster than a loaded leader, and a new leader ran cold code with commits of 240 ms.
+
+## Question 2, with the shorter hop and the planner
+
+Commit 64f121c6, which also has unlogged queries between shards. Those changes were not measured apart here. Eight shards had 64 workers, and four had 32.
+
+| Shards | Scale | Turns/s | Commands p50 / p99, ms | A leader's cores: sockets; sequencer | Mean commit, ms: median leader; slowest | Steal: median machine; 90% | Held | Final check |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 1 | 619,000 | 204 / 1,147 | 1.86; 0.78 | 36 | 0.1; 0.9 | No | No violation |
+| 4 | 1 | 611,000 | 67 / 492 | 1.30; 0.39 | 5; 10 | 0.2 | Yes | No violation |
+| 4 | 1.5 | 917,000 | 101 / 623 | 1.34; 0.43 | 8; 13 | 0.3 | Yes | No violation |
+| 4 | 2 | 1,276,000 | 152 / 7,373 | 1.44; 0.50 | 7; 28 | 0.2; 1.2 | No; 3,087 commands failed | No violation |
+| 8 | 2 | 1,220,000 | 106 / 700 | 1.24; 0.37 | 9; 18 | 0.2; 1.1 | Yes | No violation |
+| 8 | 3 | 1,847,000 | 293 / 8,061 | 1.35; 0.48 | 9; 54 | 0.2; 1.2 | No; 6,612 failed | Not reached |
+
+The hosts were quieter than in the first table, whose median steal was 0.2 to 0.5.
+
+- **The largest scales held are 0.5, 1.5 and 2** on 1, 4 and 8 shards, and the next ones tried (1, 2 and 3) were not. So eight shards hold between 1 and 2 times the load of four, and **the target of 1.8 is not shown**. Neither is a p99 of 400 ms at any scale above 0.5.
+- **Both failures on several shards were collapses, not a lack of capacity.** Their warm-ups ran the same load at 107 / 1,130 and 132 / 1,020 ms. Then one leader slowed down: one lost 1.7 cores, and one had just taken over with cold code. Refusals and resends did the rest.
+- **A leader's socket threads use 1.2 to 1.4 cores at any of these loads,** since frames become smaller when the load is lower. They wait for a processor about three quarters as long as they run.
+
+What stands in the way, in this order: admission that turns a slow shard into resends; the cold code of a new leader; the leader's socket threads, of which a quarter was compression in one profile; and a chain of 12 hops that takes six times its limit (438 against 75 ms on 8 shards at scale 2).

@@ -24,3 +24,16 @@ At this load four shards are slower than one and use twice the stores' cores, si
 
 A first attempt was refused, because all store nodes counted as low on disk space: their file system reserves three quarters of its blocks, and those were counted as capacity.
 Without any fault, shards took the objects from a slow worker 26 times in nine minutes, for round trips of 26 to 57 ms against 3 to 9.
+
+## Commit 64f121c6, with pipelined copies, one run
+
+| Phase | Seconds | Longest pause of a slice | Commands p50 / p99 / max, ms | Cores: workers and gateways + stores |
+|---|---|---|---|---|
+| One shard | | | 32 / 122 / 586 | 15.0 + 7.6 |
+| To four | **139** | 211 ms | 65 / 379 / 2,245 | 16.4 + 15.8 |
+| Four shards | | | 56 / 247 / 590 | 17.5 + 16.5 |
+| To one | **76** | 245 ms | 71 / 428 / 1,114 | 16.8 + 16.1 |
+| One shard again | | | 45 / 191 / 553 | 13.5 + 7.3 |
+
+The load was held, no command failed, and the final check found no violation. Both directions meet the target. The shards' figure for a pause leaves out the destination's grant, and the slowest commands
+took over 1 s, so it is not shown that no object waited that long. The ticks' p99.9 of lateness was at most 250 ms.
