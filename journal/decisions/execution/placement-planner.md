@@ -32,7 +32,7 @@ Thread CPU time of one round, with 300,000 objects, on a shared machine. Only th
 ## The full world
 
 `bench --scale 1 --stored-objects 1 --gateways 4 --warm-up 50 --duration 12 --faults worker-slow --fault-duration 9`, alternately, on 32 vCPUs of an AMD EPYC.
-The planner was that before the last two rows of the next table. No run had a violation.
+The planner lacked the remedies for steal time and cold starts of the next table. No run had a violation.
 
 | | Before (8bd72d9f) | With the planner |
 |---|---|---|
@@ -52,20 +52,22 @@ In the last run the planner probably moved objects because of the steal time, an
 
 | Guess | What happened | Now |
 |---|---|---|
-| The count is one more pressure, equal to a load of 0.3 | Busy time is largely fixed overhead. New workers stopped at 4,400 objects against 11,000, for 90 s. A weight of 0.5 instead pushed objects onto hot executors | Counts are evened out only below the load that the objects need |
+| The count is one more pressure, equal to a load of 0.3 | Busy time is largely fixed overhead. New executors stopped at 4,400 objects against 5,500, for 90 s. A weight of 0.5 instead pushed objects onto hot executors | Counts are evened out only below the load that the objects need |
 | An executor should ask for objects by its highest recent load | One spike in 10 s blocked it | By its median, and only up to the mean count |
 | A destination's reports, scaled by count, predict its load | Zero stays zero, so 19 of 20 overloaded objects moved to one executor | A transfer carries its load. A saturated executor takes none, and gives half of its excess per round |
 | Moving an overloaded object is harmless | The new executor had to detect the overload again, and its callers were released meanwhile | A root that is stopped stays so while its messages are late |
 | A standby's copy counts as used memory | Its executor looked full, and objects could not grow | Copies count only toward the limit of 70% |
 | Two seconds of round trips above three times the peers' mean a slow worker | On 20 virtual machines without a fault, workers lost their objects 26 times in 9 minutes, at 26 to 66 ms against 5. A throttled worker has the same mean | Such a delay must last 20 s, unless the worker itself measures that it hardly runs. Not run on those machines again |
 | Load is always worth balancing | During a cold start, objects moved back and forth at 1,500 a second between saturated executors | Not above a level of 0.8 |
+| Ten probes a second show packet loss | On a connection of their own, after 22 s | Up to 50 follow a late one, 10 ms apart: 3.1 s. Only `chaos` shows this gain; the simulator's test passes without it |
 
 ## Leaders
 
 The earlier rule compared the upper quartile of round trips. A leader that had lost half of its cores stayed, and under load another group moved three times in 50 s,
 because an idle follower always answers sooner. Each new leader then ran cold code. The rule now uses only figures that a leader's load does not raise: the shortest
 round trip, stalls that look like retransmissions, and the processor time that is withheld (`StallMeter`). The latter is averaged over 20 s, unless it exceeds 65%.
-In the same 9 minutes on virtual machines, three of four shards and the control group moved once each.
+In the same 9 minutes on virtual machines, three of four shards and the control group moved once each. On 8 shards at three times the mesh's load, one group
+still moved three times in 160 s, twice to the same node, and the last move preceded a collapse. The log does not say which figure caused it.
 
 ## Faults
 
@@ -75,17 +77,19 @@ One run each, on a machine that other tests shared.
 |---|---|---|
 | A worker's round trip is 1.2 s | Its objects stop | They move; no call is lost |
 | Heaps of 1 GiB and 256 MiB | Half of the calls fail in round 5 | None fails in 7 rounds; 146 and 54 objects |
-| A sweep over 40,000 stored objects | Logins take up to 25 s | Up to 0.28 s |
+| A sweep over 40,000 stored objects | Logins take up to 25 s | Up to 0.21 s |
 | Five hot objects on one executor | Three executors, at 84, 86 and 49%; p50 77 ms | One each, in two runs: at 37 to 42% with a p50 of 17 ms, and under steal time at 69 to 82% with 162 ms and refusals |
-| `chaos`: a worker is throttled; gains 600 ms; loses 5%; gains 1.2 s | | Empty after 2.3; 3.0; 2.2; 3.0 s |
-| `chaos`: a leader is throttled; gains 600 ms; loses 5% | | Replaced after 2.6; 3.5; 2.4 s |
+| `chaos`: a worker is throttled; gains 600 ms; loses 5%; gains 1.2 s | | Empty after 2.2; 2.7; 3.1; 3.1 s |
+| `chaos`: a leader is throttled; gains 600 ms; loses 5% | | Replaced after 2.4; 3.2; 2.6 s |
 
-At scale 0.1 on 8 cores with 2 to 4 stolen, three added workers were even after 33.6 s, of which their start took 9.8 s; the longest call took 594 ms.
-Three of six drained in 8.9 s, and the longest call took 184 ms. At scale 0.15, a restart of everything gave writes after 19.5 s, and the last client had reconnected after 43 s.
+With three workers added to three, at scale 0.1 on 8 idle cores, the p99 fell from 168 ms (1c8fbdd1) to 69 ms, and the longest call from 1,884 to 506 ms. In another run the
+executors were within 1% of each other between 22 and 33 s after the processes' start. `bench` reports `NOT even` there: it compares workers, and the added ones had one
+executor instead of two. Three of six drained in 8.9 s, and the longest call took 184 ms. At scale 0.15, a restart of everything gave writes after 19.5 s, and the last client had reconnected after 43 s.
 
 ## What remains
 
-- **Adding workers misses its target** of 30 s and 250 ms on that machine, and was not measured at full size. Neither were a restart or a cold start, for which the compilers are the limit.
+- **A leader can still oscillate** on overloaded virtual machines.
+- **Adding workers misses its target** of 250 ms on that machine, and was not measured at full size. Neither were a restart or a cold start, for which the compilers are the limit.
 - Packet loss was only emulated, by delaying 5% of a proxy's reads for 200 ms.
 - A hot object's successor is not kept light, so it is overloaded for seconds after that object's failover.
 - Leaders of different shards plan the same executors without knowing of each other.
