@@ -82,14 +82,17 @@ async function replaceShards() {
   await waitForChange();
 }
 
-/** Restores into a cluster of two processes, and returns its export. */
+/** Restores into a cluster of two processes, and returns its export. A change of its shards must not alter that. */
 async function exportRestored(...restoreArguments) {
   const dataDirectory = `${directory}/restored-${fileCount++}`;
   const run = (...args) => runLauncher([...args, "--data-dir", dataDirectory], { ...process.env, LEASEHOLD_STORE_JAVA_OPTIONS: "-Xmx1500m", LEASEHOLD_WORKER_JAVA_OPTIONS: "-Xmx1500m" });
   await run("restore", ...restoreArguments);
   try {
     await run("cluster", "up", "--stores", "1", "--workers", "1", "--port", "0");
-    return await exportWorld(run);
+    const lines = await exportWorld(run);
+    await run("shard", "add");
+    assertSameLines(await exportWorld(run), lines);
+    return lines;
   } finally {
     await run("cluster", "down");
   }
@@ -210,6 +213,43 @@ const cases = {
       assert.equal(accounts.length, ids.length);
       assert.equal(accounts.reduce((sum, { state }) => sum + state.points, 0), 0, `sum at ${fraction}`);
     }
+  },
+
+  async "reused shard IDs, and cancelled additions"() {
+    const ids = createIds("reused", 300);
+    await callAll(ids, "set");
+    const archive = `${directory}/reuse-archive`;
+    const follower = spawn(LAUNCHER, ["backup", archive, "--follow", "--interval", "1s"], { env: environment, stdio: "ignore" });
+    const { finalShards } = await cluster.sendAdminRequest("shards/change");
+    try {
+      for (let round = 0; round < 8; round++) {
+        // In the odd rounds, the archive sees neither the removal nor the addition.
+        const added = await cluster.sendAdminRequest("shards/add", { shardCount: finalShards.length + 1 + (round % 3) });
+        await (round % 4 === 2 ? sleep(700 * round) : waitForChange());
+        await callAll(ids.filter((_, index) => index % 8 !== round), "add", 1);
+        follower.kill("SIGCONT");
+        await sleep(3000);
+        if (round === 7) break;
+        if (round % 2 === 0) follower.kill("SIGSTOP");
+        await cluster.sendAdminRequest("shards/remove", { ids: added.finalShards.filter((id) => !finalShards.includes(id)) });
+        await waitForChange();
+      }
+      const lines = await exportWorld();
+      assert.deepEqual([...new Set(lines.filter((line) => line.includes('"hero/reused-')).map((line) => JSON.parse(line).state.points))], [7]);
+      await sleep(5000);
+      assertSameLines(await exportRestored(archive, "--at", "latest"), lines);
+      assert.equal(follower.exitCode, null, "exit code of the follower");
+    } finally {
+      follower.kill("SIGKILL");
+    }
+  },
+
+  async "invalid changes"() {
+    const { finalShards } = await cluster.sendAdminRequest("shards/change");
+    for (const args of [["add", "--count", "0"], ["add", "--count", "-1"], ["add", "--count", "64"], ["add", "--count", "2147483647"], ["remove", ...finalShards.map(String)], ["remove", "64"], ["remove"]]) {
+      await assert.rejects(runCommand("shard", ...args), ({ stderr }) => (console.log(`  ${stderr.trim().split("\n")[0]}`), !/Exception|internal/.test(stderr)), `shard ${args}`);
+    }
+    assert.deepEqual((await cluster.sendAdminRequest("shards/change")).finalShards, finalShards);
   },
 
   async "object restore amid transactions"() {
