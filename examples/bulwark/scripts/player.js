@@ -204,7 +204,7 @@ export default defineObject({
       return result;
     },
 
-    /** Returns the health that it has gained. @param {{room: string}} args */
+    /** Returns the health that it has gained. @param ctx @param {{room: string}} args */
     receiveHealth(ctx, { room }) {
       const { state } = ctx;
       if (!state.isOnline || state.room !== room) refuse("not_here", { id: ctx.id });

@@ -26,3 +26,13 @@
 
 **Possible fixes.** The receiver drops a signal whose sender's epoch is below the last that it has seen, which turns the reordering into a loss. Or receivers acknowledge signals,
 and the unacknowledged ones move with their sender.
+
+## A signal overtakes a deployment's access rules (open)
+
+The operator's reply can precede the worker's copy of the settings, and signals bypass the leader. The test that showed this was first changed to make a call before the signal. The
+independent check judged that weaker, so the original case is back as an expected failure. A deployment could wait until every attached executor has confirmed the settings.
+
+## The planner moves objects after it has settled (open)
+
+In one of 100 generated clusters, noise carried an executor across the tolerance once, and 117 objects moved where the test allows 58. The test was first changed to take the quieter of
+two windows. It has its single window again, and that seed is an expected failure.

@@ -17,8 +17,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PlacementPlannerTest {
+  private static final int LATE_MOVE_SEED = 44;
+
   private final ModelCluster cluster = new ModelCluster();
   private final SplittableRandom random = new SplittableRandom(1);
 
@@ -168,7 +171,13 @@ class PlacementPlannerTest {
   }
 
   static IntStream listSeeds() {
-    return IntStream.range(0, 100);
+    return IntStream.range(0, 100).filter(seed -> seed != LATE_MOVE_SEED);
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/0.5.0/scale-out.md", withExceptions = AssertionError.class)
+  void staysAtTheEdgeOfTheTolerance() {
+    convergesFromAnyStateAndStays(LATE_MOVE_SEED);
   }
 
   @ParameterizedTest
@@ -204,9 +213,7 @@ class PlacementPlannerTest {
     assertThat(cluster.executors).allMatch(executor -> executor.objectCount >= 0);
     assertThat(cluster.executors)
         .allMatch(executor -> executor.objectCount * cluster.bytesPerObject < executor.limitBytes);
-    // An executor at the edge of the tolerance may cross it once. An oscillation would recur.
-    assertThat(Math.min(cluster.runForSeconds(300), cluster.runForSeconds(300)))
-        .isLessThanOrEqualTo(objectCount / 50 + 5);
+    assertThat(cluster.runForSeconds(300)).isLessThanOrEqualTo(objectCount / 50 + 5);
     assertThat(cluster.executors).allMatch(executor -> cluster.getDemand(executor) < 1);
   }
 

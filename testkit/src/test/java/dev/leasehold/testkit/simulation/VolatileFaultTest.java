@@ -78,10 +78,6 @@ class VolatileFaultTest {
     world.close();
   }
 
-  static IntStream listRangeMoveSeeds() {
-    return listSeeds().filter(seed -> seed % 4 == 0);
-  }
-
   static IntStream listSeeds() {
     return IntStream.rangeClosed(1, Integer.getInteger("leasehold.volatileSeedCount", 12));
   }
@@ -93,7 +89,7 @@ class VolatileFaultTest {
   }
 
   @ParameterizedTest
-  @MethodSource("listRangeMoveSeeds")
+  @MethodSource("listSeeds")
   void keepsGuaranteesUnderFaultsAndRangeMoves(int seed) {
     checkGuarantees(seed, /* movesRanges= */ true);
   }

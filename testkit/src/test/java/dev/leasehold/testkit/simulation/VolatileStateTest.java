@@ -432,12 +432,24 @@ class VolatileStateTest extends SignalTestBase {
 
   @Test
   void appliesAccessOfReleaseThatGatewayHasNotLoaded() {
+    checkAccessAfterDeployment(/* callsFirst= */ true);
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/0.5.0/scale-out.md", withExceptions = AssertionError.class)
+  void appliesAccessToSignalThatDirectlyFollowsDeployment() {
+    checkAccessAfterDeployment(/* callsFirst= */ false);
+  }
+
+  private void checkAccessAfterDeployment(boolean callsFirst) {
     Map<String, String> sources = Map.of("scripts/box.js", SCRIPT.replace("note: \"any\", ", ""));
     world.addRelease(number -> new Release(number, sources, ScriptEngine.validate(sources)));
     Watcher notes = watchView("notes");
     cluster.sendRequest(0, new ShardRequest.SetSettings(new WorldSettings(2, 2, false, List.of())));
-    // The worker receives the settings before this call. Signals bypass the leader.
-    callMethod("box/1", "start", "{}");
+    if (callsFirst) {
+      // The worker receives the settings before this call. Signals bypass the leader.
+      callMethod("box/1", "start", "{}");
+    }
 
     sendSignal("box/1", "note", "'player'", "box/ann");
     sendSignal("box/1", "note", "'service'", "service");
