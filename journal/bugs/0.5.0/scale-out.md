@@ -30,7 +30,7 @@ and the unacknowledged ones move with their sender.
 ## A signal overtakes a deployment's access rules (open)
 
 The operator's reply can precede the worker's copy of the settings, and signals bypass the leader. The test that showed this was first changed to make a call before the signal. The
-independent check judged that weaker, so the original case is back as an expected failure. A deployment could wait until every attached executor has confirmed the settings.
+independent check judged that weaker, so the original case is back, and passes with the present timing. A variant that delays the link to the worker by 30 ms is an expected failure. A deployment could wait until every attached executor has confirmed the settings.
 
 ## The planner moves objects after it has settled (open)
 

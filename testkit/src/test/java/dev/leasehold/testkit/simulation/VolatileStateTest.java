@@ -432,27 +432,32 @@ class VolatileStateTest extends SignalTestBase {
 
   @Test
   void appliesAccessOfReleaseThatGatewayHasNotLoaded() {
-    checkAccessAfterDeployment(/* callsFirst= */ true);
+    checkAccessAfterDeployment(/* delaysWorker= */ false);
   }
 
   @Test
   @ExpectedToFail(value = "journal/bugs/0.5.0/scale-out.md", withExceptions = AssertionError.class)
-  void appliesAccessToSignalThatDirectlyFollowsDeployment() {
-    checkAccessAfterDeployment(/* callsFirst= */ false);
+  void appliesAccessOfDeploymentThatReachesWorkerLate() {
+    checkAccessAfterDeployment(/* delaysWorker= */ true);
   }
 
-  private void checkAccessAfterDeployment(boolean callsFirst) {
+  private void checkAccessAfterDeployment(boolean delaysWorker) {
     Map<String, String> sources = Map.of("scripts/box.js", SCRIPT.replace("note: \"any\", ", ""));
     world.addRelease(number -> new Release(number, sources, ScriptEngine.validate(sources)));
     Watcher notes = watchView("notes");
+    String owner = findOwner("box/1");
+    List<SimulatedNetwork.Direction> delayedLinks =
+        cluster.stores.keySet().stream()
+            .filter(_ -> delaysWorker)
+            .map(store -> new SimulatedNetwork.Direction(store, owner))
+            .toList();
+    cluster.network.block(delayedLinks);
     cluster.sendRequest(0, new ShardRequest.SetSettings(new WorldSettings(2, 2, false, List.of())));
-    if (callsFirst) {
-      // The worker receives the settings before this call. Signals bypass the leader.
-      callMethod("box/1", "start", "{}");
-    }
 
     sendSignal("box/1", "note", "'player'", "box/ann");
     sendSignal("box/1", "note", "'service'", "service");
+    runMillis(30);
+    cluster.network.unblock(delayedLinks);
     runMillis(600);
 
     assertThat(notes.getValue()).isEqualTo("['service']");
