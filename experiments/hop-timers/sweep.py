@@ -70,7 +70,7 @@ def run_world(home, names, worker_options="", final="M"):
     print(summarize_pauses("w"), summarize_pauses("s"), *re.findall(r"^(?:Commands|Load held).*", text, re.M))
 
 def run_counter(home, names):
-    harness = os.environ.get("SWEEP_PEERS", os.path.abspath(candidate + "/../shared/peers/counter"))
+    harness = os.environ["SWEEP_PEERS"]
     java_home = subprocess.check_output(["bash", "-c", "source bin/find-jdk.sh; echo $JAVA_HOME"], cwd=home, text=True).strip()
     subprocess.check_call([java_home + "/bin/javac", "-d", directory + "/generator", *glob.glob(harness + "/generator/*.java")])
     select_settings("old")

@@ -83,3 +83,11 @@ Read from their diffs.
 | `PlacementPlannerTest.convergesFromAnyStateAndStays` | No: after one seed of 100 failed, it takes the quieter of two periods. It misses an oscillation that is slower than 300 s |
 | `SlowWorkerTest`, `PlacementTest` | No, on purpose: a worker with a round trip of 60 ms is left within 25 s instead of 5 s, and an object must be hotter to be isolated |
 | `VolatileFaultTest` with range moves | No: by default it runs a quarter of its seeds |
+
+After this review, `VolatileStateTest`, `PlacementPlannerTest` and `VolatileFaultTest` got their earlier assertions and seeds back; two cases are [expected failures](../bugs/0.5.0/scale-out.md).
+
+## Transactions
+
+The model above wrote the transactions, so another one checked them, on 8c1d9e24. `experiments/fault-load/check-transactions.mjs` ran 4,491 operations on ten objects, with 37 faults, 29 migrations and
+continual moves, on 1, 2 and 3 shards. Calls changed nested state that sleeping handlers held. Every result and final state equalled a replay in Node.js, and a serial order in real time existed.
+With plain calls in place of the exchange, the check failed. That model also read the fix for starved views, and found no defect.
