@@ -2,7 +2,7 @@
 
 Version: 0.1.0.
 
-`bin/fuzz` runs [16 targets](../../docs/testing.md#fuzzing) under Jazzer 0.30. The targets are plain classes, so
+`bin/fuzz` runs [16 targets](../../testkit/README.md#fuzzing) under Jazzer 0.30. The targets are plain classes, so
 `FuzzRegressionTest` runs them without Jazzer's agent, on earlier findings and seeded mutations.
 
 Random bytes never pass a checksum. The input of a disk target is therefore a list of edits to valid files: flip, zero,

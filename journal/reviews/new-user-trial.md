@@ -28,7 +28,7 @@ I did not try a cluster, failover, WebSocket, the client libraries, the console 
 | A player's first call to the market failed with `object market/main does not exist`, despite `autoCreate` and `"any"`. The message omitted the cause: a player token creates only its own object | [Security](../../docs/security.md#roles) |
 | `leasehold call` had no option for the caller, so a trade with `ctx.caller` failed with `from must be an object ID, but is "admin"` | [Command line](../../docs/cli.md#objects) |
 | `/guest-token` issued a `player/...` subject, although my world has no `player` type | [Command line](../../docs/cli.md#running-a-world) |
-| `quarantine list` was empty while a failed migration blocked a farm | [Execution](../../docs/execution.md#bad-scripts) |
+| `quarantine list` was empty while a failed migration blocked a farm | [Execution](../../worker/README.md#bad-scripts) |
 | The script reference omitted the ID syntax, that amounts are integers, and that `setTimer` replaces a timer of the same name | [Scripts](../../docs/scripts.md) |
 
 `inspect` also named a timer's due time `dueTimeMillis`, while `export` named it `dueTimeMs`.

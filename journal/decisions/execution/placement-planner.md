@@ -10,7 +10,7 @@ as healthy, however slow. With a round trip of 1.2 s its objects answered nothin
 
 ## Design
 
-[Architecture](../../../docs/architecture.md#one-planner) has the parts, and [execution](../../../docs/execution.md#placement) the rules.
+[Architecture](../../../ARCHITECTURE.md#one-planner) has the parts, and [execution](../../../worker/README.md#placement) the rules.
 
 | Question | Chosen | Rejected, without being built |
 |---|---|---|

@@ -10,7 +10,7 @@ loaded ahead, on a path of its own, and it needed [1.8 to 2.6 s](../../measureme
 
 ## Design
 
-[Architecture](../../../docs/architecture.md#one-handoff) has the steps. These were the choices.
+[Architecture](../../../ARCHITECTURE.md#one-handoff) has the steps. These were the choices.
 
 | Question | Chosen | Rejected, without being built |
 |---|---|---|

@@ -8,7 +8,7 @@ A cluster could not gain a shard: the only way was an export and an import, with
 in 5 minutes each way, at 2,000,000 stored and 300,000 ticking objects, with no failed command and no pause over 1 s.
 
 A review of 0.4.0 had proposed a protocol: create, copy, hold at the senders, freeze, transfer, activate in the destination's log, release, abort. Each move had at most
-2,000 active objects. [The architecture](../../../docs/architecture.md#one-range-move) has the protocol that was built. This page says where it differs, and why that is as safe.
+2,000 active objects. [The architecture](../../../ARCHITECTURE.md#one-range-move) has the protocol that was built. This page says where it differs, and why that is as safe.
 
 ## Differences from the proposal
 

@@ -28,7 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One client's requests, subscriptions and watches in the protocol of {@code docs/websocket.md}.
+ * One client's requests, subscriptions and watches in the protocol of {@code clients/README.md}.
  */
 final class WebSocketSession implements WebSocketConnection.Listener {
   private static final int AUTHENTICATION_TIMEOUT_SECONDS = 10;

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * subject, and follows that from zone to zone. It remembers what the client has, and sends the
  * difference, so a slow client skips positions and never gets a backlog.
  *
- * <p>docs/websocket.md has the format of the changes.
+ * <p>clients/README.md has the format of the changes.
  */
 @SuppressWarnings("ReferenceEquality") // Entities and their properties have identity.
 public final class Observer {

@@ -34,7 +34,7 @@ import java.util.stream.Stream;
 
 /**
  * Measures the CPU cost of steps on the example world, without a store or network. Arguments: the
- * world's directory, and the seconds per workload. See docs/scripts.md.
+ * world's directory, and the seconds per workload. See script/README.md.
  */
 public final class ScriptBenchmark {
   private static final int ORC_COUNT = 12_000;

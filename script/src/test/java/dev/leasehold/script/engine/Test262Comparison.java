@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 /**
  * Runs tests of the ECMAScript conformance suite as the bodies of handlers, once compiled and once
  * interpreted, and lists those whose outcomes differ. Arguments: a checkout of tc39/test262, and
- * directories under its {@code test/}. See docs/scripts.md.
+ * directories under its {@code test/}. See script/README.md.
  */
 public final class Test262Comparison {
   private static final int BATCH_SIZE = 150;

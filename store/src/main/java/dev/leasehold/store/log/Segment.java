@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * One file of a {@link SegmentLog}: a header and records with consecutive indexes.
  *
  * <p>Files are overwritten in place. Each use has a random salt in its record checksums, so records
- * of an earlier use are invalid. docs/storage.md gives the layout.
+ * of an earlier use are invalid. store/README.md gives the layout.
  */
 final class Segment implements AutoCloseable {
   /** The write and sync of one batch. It is global because all logs of a process share a disk. */

@@ -5,7 +5,7 @@ import java.util.function.Consumer;
 
 /**
  * The fault tests on real processes. Each runs under load, checks its history against every
- * promise, and adds conditions of its own. docs/testing.md describes them.
+ * promise, and adds conditions of its own. testkit/README.md describes them.
  */
 public enum Scenario {
   WORKER_KILL,

@@ -8,7 +8,7 @@ import com.fasterxml.jackson.databind.node.TextNode;
 
 /**
  * One line of a history. All times are microseconds on the recording client's monotonic clock.
- * docs/testing.md describes the JSON Lines form.
+ * testkit/README.md describes the JSON Lines form.
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
 @JsonSubTypes({
