@@ -21,6 +21,6 @@ public record AuditReport(
     Map<String, BigInteger> balances,
     long violationCount,
     List<Violation> violations) {
-  /** {@code kind} is one of the names in docs/backup.md. */
+  /** {@code kind} is one of the names in admin/README.md. */
   public record Violation(String kind, String object, String message) {}
 }

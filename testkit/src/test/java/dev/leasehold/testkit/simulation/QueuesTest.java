@@ -666,8 +666,8 @@ class QueuesTest extends ScriptedClusterTestBase {
 
   private static String readPurchaseRecipe() throws IOException {
     String page =
-        Files.readString(Path.of(System.getProperty("leasehold.home"), "docs/services.md"));
-    int startIndex = page.indexOf("// scripts/player.js");
+        Files.readString(Path.of(System.getProperty("leasehold.home"), "docs/recipes.md"));
+    int startIndex = page.indexOf("// The type player,");
     return page.substring(startIndex, page.indexOf("```", startIndex));
   }
 
