@@ -203,7 +203,8 @@ public final class StoreNode implements AutoCloseable {
                   () -> coordinator.getGroupDisk(groupId).freeBytes(),
                   this::isDataLossAccepted,
                   outputBudget,
-                  inputBudget);
+                  inputBudget,
+                  () -> frameClock.getQueueLevel(groupId));
           return groupId == Frame.CONTROL_GROUP_ID
               ? new GroupHost(
                   groupId,

@@ -75,7 +75,8 @@ final class SimulatedStore {
             () -> cluster.freeDiskBytes,
             () -> cluster.isDataLossAccepted,
             outputBudget,
-            cluster.inputBudget);
+            cluster.inputBudget,
+            () -> clock.getQueueLevel(shardId));
     GroupHost host = new GroupHost(shardId, context.loop(), view -> createShard(context, view));
     cluster.shards.get(shardId).startReplica(process.name, host);
     server.addGroup(host);

@@ -31,6 +31,7 @@ import dev.leasehold.store.shard.Shard;
 import dev.leasehold.store.shard.leader.ShardContext;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.InputBudget;
+import dev.leasehold.transport.QueueLevel;
 import dev.leasehold.transport.control.ControlClient;
 import dev.leasehold.transport.control.NodeAgent;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -568,7 +569,8 @@ class ControlGroupTest {
                                   () -> Long.MAX_VALUE,
                                   () -> false,
                                   new OutputBudget(1L << 31),
-                                  InputBudget.createUnlimited()),
+                                  InputBudget.createUnlimited(),
+                                  () -> QueueLevel.SHORT),
                               view));
           group.startReplica(name, host);
           server.addGroup(host);

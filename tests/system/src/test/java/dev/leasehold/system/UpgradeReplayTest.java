@@ -12,6 +12,7 @@ import dev.leasehold.store.replication.StoppedReplica;
 import dev.leasehold.store.shard.leader.ShardContext;
 import dev.leasehold.store.shard.state.StateDigest;
 import dev.leasehold.transport.InputBudget;
+import dev.leasehold.transport.QueueLevel;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,7 +69,8 @@ final class UpgradeReplayTest {
             () -> Long.MAX_VALUE,
             () -> false,
             new OutputBudget(1L << 31),
-            InputBudget.createUnlimited());
+            InputBudget.createUnlimited(),
+            () -> QueueLevel.SHORT);
     return StoppedReplica.readState(
         replica,
         Files.createTempDirectory(directory, "copy"),

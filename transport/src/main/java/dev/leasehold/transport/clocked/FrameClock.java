@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.transport.HopStages;
+import dev.leasehold.transport.QueueLevel;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.util.concurrent.Executor;
@@ -77,6 +78,17 @@ public final class FrameClock {
       periodNanos = Math.max(periodNanos, getFirstPace(shards).getPeriodNanos());
     }
     return periodNanos;
+  }
+
+  /** Returns the level of a shard that this node leads. */
+  public QueueLevel getQueueLevel(int shardId) {
+    ShardPace pace = paces.get(shardId);
+    if (pace == null || pace.getQueueLevel() == QueueLevel.SHORT) {
+      return QueueLevel.SHORT;
+    }
+    // Work that has yielded may be the only reason for frames, which otherwise cause the updates.
+    updatePeriods(nanoClock.getAsLong());
+    return pace.getQueueLevel();
   }
 
   public long getSentCount() {

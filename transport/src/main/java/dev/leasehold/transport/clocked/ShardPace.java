@@ -1,5 +1,6 @@
 package dev.leasehold.transport.clocked;
 
+import dev.leasehold.transport.QueueLevel;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
@@ -46,6 +47,9 @@ final class ShardPace {
   /** So is this queueing delay in most round trips. */
   private static final long CONGESTION_ROUND_TRIP_DELAY_NANOS = 33_000_000;
 
+  /** Overload ends this long after the last stall, because a stall alternates with its relief. */
+  private static final long OVERLOAD_DURATION_NANOS = 2 * MAX_SEQUENCER_DELAY_NANOS;
+
   private final LongSupplier nanoClock;
   private final Executor sequencer;
   private final BooleanSupplier isLeading;
@@ -57,6 +61,9 @@ final class ShardPace {
   /** As {@link #delayBalance}, for {@link #CONGESTION_ROUND_TRIP_DELAY_NANOS}. */
   private final LongAdder congestionBalance = new LongAdder();
 
+  /** As {@link #delayBalance}, for {@link #MAX_SEQUENCER_DELAY_NANOS}. */
+  private final LongAdder overloadBalance = new LongAdder();
+
   /** As {@link #delayBalance}, for {@link #CONTENDED_DELAY_NANOS} and with its weight. */
   private final LongAdder contentionBalance = new LongAdder();
 
@@ -67,9 +74,11 @@ final class ShardPace {
   private volatile double periodPerDelay = 1;
   private volatile long probeDelayNanos;
   private volatile boolean isProbeWaiting;
+  private volatile QueueLevel queueLevel = QueueLevel.SHORT;
 
   // The clock's lock guards the remaining fields.
   private long probeStartNanos;
+  private long remainingOverloadNanos;
   private boolean hadLongQueue;
   private boolean isLed;
   private boolean isCongested;
@@ -83,6 +92,10 @@ final class ShardPace {
 
   long getPeriodNanos() {
     return periodNanos;
+  }
+
+  QueueLevel getQueueLevel() {
+    return queueLevel;
   }
 
   boolean isLed() {
@@ -109,6 +122,7 @@ final class ShardPace {
     contentionBalance.add(
         delayNanos > CONTENDED_DELAY_NANOS ? CONTENDED_ROUND_TRIP_DIVISOR - 1 : -1);
     congestionBalance.add(delayNanos > CONGESTION_ROUND_TRIP_DELAY_NANOS ? 1 : -1);
+    overloadBalance.add(delayNanos > MAX_SEQUENCER_DELAY_NANOS ? 1 : -1);
   }
 
   void countActiveConnection() {
@@ -129,6 +143,14 @@ final class ShardPace {
       isCongested = hasLongQueue;
     }
     hadLongQueue = hasLongQueue;
+    remainingOverloadNanos =
+        overloadBalance.sumThenReset() > 0 || isStalled
+            ? OVERLOAD_DURATION_NANOS
+            : Math.max(0, remainingOverloadNanos - elapsedNanos);
+    queueLevel =
+        remainingOverloadNanos > 0
+            ? QueueLevel.OVERLOADED
+            : isCongested ? QueueLevel.CONGESTED : QueueLevel.SHORT;
     boolean isDelayed = delayBalance.sumThenReset() > 0 || sequencerDelayNanos > periodNanos;
     boolean isContended = contentionBalance.sumThenReset() > 0;
     boolean isBusy =

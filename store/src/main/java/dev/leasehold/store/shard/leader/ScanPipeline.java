@@ -46,7 +46,8 @@ final class ScanPipeline {
     }
     if (!scan.isFinished()) {
       isReading = true;
-      term.readInBackground(objects.getView(), scan::readPage, this::acceptPage);
+      term.runWithSpareCapacity(
+          () -> term.readInBackground(objects.getView(), scan::readPage, this::acceptPage));
     } else if (openPageCount == 0) {
       isStopped = true;
       endCallback.run();

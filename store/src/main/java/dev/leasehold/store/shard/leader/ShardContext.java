@@ -5,6 +5,7 @@ import dev.leasehold.store.group.OutputBudget;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.EventLoop;
 import dev.leasehold.transport.InputBudget;
+import dev.leasehold.transport.QueueLevel;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
@@ -24,6 +25,7 @@ import java.util.function.Supplier;
  *     lack committed entries
  * @param outputBudget shared by all shards of the node
  * @param inputBudget likewise
+ * @param queueLevel meaningful while this replica leads
  */
 public record ShardContext(
     int shardId,
@@ -37,7 +39,8 @@ public record ShardContext(
     LongSupplier freeDiskBytes,
     BooleanSupplier isDataLossAccepted,
     OutputBudget outputBudget,
-    InputBudget inputBudget) {
+    InputBudget inputBudget,
+    Supplier<QueueLevel> queueLevel) {
 
   public long heapBytes() {
     return heapShare.getAsLong();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.store.shard.state.ShardRouting;
+import dev.leasehold.transport.QueueLevel;
 import dev.leasehold.transport.netty.NettyEventLoop;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -20,7 +21,8 @@ class LeaderTermTest {
               () -> new ShardRouting(ShardMap.createUniform(1, false), 0),
               loop,
               Runnable::run,
-              () -> outcome.complete("handover"));
+              () -> outcome.complete("handover"),
+              () -> QueueLevel.SHORT);
 
       term.<String>runInBackground(
           () -> {

@@ -14,6 +14,7 @@ import dev.leasehold.store.migration.UpgradingShard;
 import dev.leasehold.store.shard.Shard;
 import dev.leasehold.store.shard.leader.ShardContext;
 import dev.leasehold.transport.InputBudget;
+import dev.leasehold.transport.QueueLevel;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -181,7 +182,8 @@ class OutboxTest {
         () -> Long.MAX_VALUE,
         () -> false,
         new OutputBudget(1L << 31),
-        InputBudget.createUnlimited());
+        InputBudget.createUnlimited(),
+        () -> QueueLevel.SHORT);
   }
 
   private static void applyEntry(Shard shard, int formatVersion, Command... commands) {

@@ -7,6 +7,7 @@ import dev.leasehold.store.group.OutputBudget;
 import dev.leasehold.store.shard.Shard;
 import dev.leasehold.store.shard.leader.ShardContext;
 import dev.leasehold.transport.InputBudget;
+import dev.leasehold.transport.QueueLevel;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -31,7 +32,8 @@ class UnsavedBudgetTest {
             () -> Long.MAX_VALUE,
             () -> false,
             new OutputBudget(HEAP_BYTES),
-            InputBudget.createUnlimited());
+            InputBudget.createUnlimited(),
+            () -> QueueLevel.SHORT);
     try (TestStorage storage = new TestStorage(directory);
         Shard shard = new Shard(context, storage.createView())) {
       ObjectTable objects = shard.getState().objects;

@@ -29,6 +29,7 @@ import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.Connection;
 import dev.leasehold.transport.EventLoop;
 import dev.leasehold.transport.InputBudget;
+import dev.leasehold.transport.QueueLevel;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.util.List;
 import java.util.function.Consumer;
@@ -99,7 +100,8 @@ public final class ShardTarget implements FuzzTarget {
             () -> Long.MAX_VALUE,
             () -> false,
             new OutputBudget(1L << 31),
-            InputBudget.createUnlimited());
+            InputBudget.createUnlimited(),
+            () -> QueueLevel.SHORT);
     try (GroupHost host = new GroupHost(0, replica.loop, view -> new Shard(context, view))) {
       replica.host = host;
       host.restoreState(new MemoryStorage());
