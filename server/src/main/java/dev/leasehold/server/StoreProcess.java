@@ -74,6 +74,7 @@ public final class StoreProcess implements NodeAgent, AutoCloseable {
     control.start();
     control.watchConfiguration(this::saveFormatVersion);
     control.registerNode(this);
+    store.warmUpWhenBusy(() -> new NodeMetrics().getRegistry());
     LOGGER
         .atInfo()
         .addKeyValue("address", config.getAddress())

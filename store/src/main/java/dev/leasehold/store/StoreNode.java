@@ -1,5 +1,7 @@
 package dev.leasehold.store;
 
+import dev.leasehold.store.warmup.LeaderWarmUp;
+import java.util.concurrent.atomic.LongAdder;
 import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.store.control.ControlStateMachine;
@@ -74,6 +76,7 @@ public final class StoreNode implements AutoCloseable {
   private final FrameClock frameClock = new FrameClock(System::nanoTime);
   private final AtomicInteger clientCount = new AtomicInteger();
   private final AtomicInteger workerCount = new AtomicInteger();
+  private final LongAdder appliedRecordCount = new LongAdder();
   private final NodeCoordinator coordinator;
   private final AtomicBoolean isClosed = new AtomicBoolean();
 
@@ -228,6 +231,7 @@ public final class StoreNode implements AutoCloseable {
             view -> {
               StateMachine machine = factory.createStateMachine(context, view);
               if (machine instanceof Shard shard) {
+                shard.countRecordsIn(appliedRecordCount);
                 shard.watchShardMap(coordinator.getShardHosts()::adoptShardMap);
               }
               return machine;
@@ -296,6 +300,16 @@ public final class StoreNode implements AutoCloseable {
 
       default -> null;
     };
+  }
+
+  /** See {@link LeaderWarmUp}. */
+  public void warmUpWhenBusy(Supplier<MeterRegistry> registryFactory) {
+    new LeaderWarmUp(
+            resources.getPeerLoop(),
+            appliedRecordCount::sum,
+            () -> directory.getShardMap().getShardCount(),
+            registryFactory)
+        .startWhenBusy();
   }
 
   /** Returns whether each of this node's replicas leads its group or is an up-to-date follower. */

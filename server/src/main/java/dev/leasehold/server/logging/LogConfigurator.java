@@ -1,5 +1,8 @@
 package dev.leasehold.server.logging;
 
+import dev.leasehold.store.warmup.LeaderWarmUp;
+import ch.qos.logback.core.spi.FilterReply;
+import ch.qos.logback.core.filter.Filter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import ch.qos.logback.classic.AsyncAppender;
@@ -66,6 +69,15 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
     appender.setContext(context);
     appender.setTarget("System.err");
     appender.setEncoder(encoder);
+    appender.addFilter(
+        new Filter<>() {
+          @Override
+          public FilterReply decide(ILoggingEvent event) {
+            return event.getThreadName().startsWith(LeaderWarmUp.THREAD_NAME)
+                ? FilterReply.DENY
+                : FilterReply.NEUTRAL;
+          }
+        });
     appender.start();
     return appender;
   }
