@@ -1,5 +1,6 @@
 package dev.leasehold.store.node;
 
+import static java.util.Objects.requireNonNull;
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.store.peer.GroupConfiguration;
 import dev.leasehold.store.peer.PeerMessage.NodeStatus;
@@ -53,6 +54,7 @@ final class ReplicaReconciler {
   private final NettyEventLoop loop;
   private final PlacementTracker tracker;
   private final Map<Integer, TransferAttempt> lastTransfers = new HashMap<>();
+  private final Map<Integer, SlownessHistory> slownessHistories = new HashMap<>();
 
   /** For each group with a reason for a transfer, the rounds until that is confirmed. */
   private final Map<Integer, Integer> remainingRounds = new HashMap<>();
@@ -182,6 +184,13 @@ final class ReplicaReconciler {
       return;
     }
     LeaderPolicy.Transfer transfer = policy.chooseTransfer(localNode, leader.findSuccessors());
+    SlownessHistory history = slownessHistories.computeIfAbsent(groupId, _ -> new SlownessHistory());
+    history.recordRound(status.term(), policy.hasAnyNodeResigned(), nowNanos);
+    if (transfer != null
+        && transfer.reason() == LeaderPolicy.Reason.SPEED
+        && history.isCausedByLoad(requireNonNull(policy.findSymptom(localNode)), nowNanos)) {
+      transfer = null;
+    }
     // A transfer would make a learner's copy start again, which balance does not justify.
     boolean isAddingVoter =
         status.isChangingConfiguration()
@@ -195,10 +204,10 @@ final class ReplicaReconciler {
     } else if (isTransferAllowed(status)) {
       if (confirmTransfer(groupId, transfer.reason())) {
         LOGGER.info(
-            "Transferring the leadership of group {} to {}, because {}",
+            "Transferring the leadership of group {} to {}, because {} ({})",
             groupId,
             transfer.successorName(),
-            transfer.reason().description);
+            transfer.reason().description, policy.formatFigures());
         if (transfer.reason() == LeaderPolicy.Reason.SPEED) {
           leader.declineLeadership();
         }

@@ -105,6 +105,23 @@ class LeaderPolicyTest {
         createTimedNode("c", 1, "1 1 0", "0 0 0", stallC));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "0 600 600, 0 3 3, 800, LATENCY",
+    "0 1 1, 0 3 3, 800, THROTTLING",
+    "0 1 1, 0 3 3, 500, PACKET_LOSS",
+    "0 1 1, 0 0 0, 500, STEAL_TIME",
+    "0 1 1, 0 0 0, 100,"
+  })
+  void namesTheSymptomThatLoadIsLeastLikelyToCause(
+      String roundTrips, String losses, int stallPermille, LeaderPolicy.Symptom expected) {
+    NodeStatus leader = createTimedNode("a", 1, roundTrips, losses, stallPermille);
+    LeaderPolicy policy =
+        createPolicy(
+            List.of(leader, createTimedNode("b", 1, "1 0 1"), createTimedNode("c", 1, "1 1 0")));
+    assertThat(policy.findSymptom(leader)).isEqualTo(expected);
+  }
+
   /** The first of {@code nodes} leads. */
   private static void assertTransfer(String expectedName, NodeStatus... nodes) {
     assertThat(createPolicy(List.of(nodes)).chooseTransfer(nodes[0], List.of(nodes[1], nodes[2])))

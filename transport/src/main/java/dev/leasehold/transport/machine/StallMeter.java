@@ -20,7 +20,7 @@ public final class StallMeter implements AutoCloseable {
   // work off it takes seconds, so the short one counts only for a severe stall.
   private static final double LONG_AVERAGE_NANOS = 20e9;
   private static final double SHORT_AVERAGE_NANOS = 1e9;
-  private static final double SEVERE_SHARE = 0.65;
+  public static final double SEVERE_SHARE = 0.65;
 
   /** An idle machine's few clock ticks say nothing, so this many are added as unstolen. */
   private static final double MIN_DEMAND_TICKS = 10;
