@@ -1,7 +1,5 @@
 package dev.leasehold.store;
 
-import dev.leasehold.store.warmup.LeaderWarmUp;
-import java.util.concurrent.atomic.LongAdder;
 import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.store.control.ControlStateMachine;
@@ -21,6 +19,7 @@ import dev.leasehold.store.peer.PeerMessage;
 import dev.leasehold.store.peer.ReplicaStatus;
 import dev.leasehold.store.shard.Shard;
 import dev.leasehold.store.shard.leader.ShardContext;
+import dev.leasehold.store.warmup.LeaderWarmUp;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.Connection;
 import dev.leasehold.transport.InputBudget;
@@ -41,6 +40,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;

@@ -1,8 +1,5 @@
 package dev.leasehold.server.logging;
 
-import dev.leasehold.store.warmup.LeaderWarmUp;
-import ch.qos.logback.core.spi.FilterReply;
-import ch.qos.logback.core.filter.Filter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import ch.qos.logback.classic.AsyncAppender;
@@ -16,7 +13,10 @@ import ch.qos.logback.core.Appender;
 import ch.qos.logback.core.ConsoleAppender;
 import ch.qos.logback.core.Layout;
 import ch.qos.logback.core.encoder.LayoutWrappingEncoder;
+import ch.qos.logback.core.filter.Filter;
 import ch.qos.logback.core.spi.ContextAwareBase;
+import ch.qos.logback.core.spi.FilterReply;
+import dev.leasehold.store.warmup.LeaderWarmUp;
 import org.slf4j.LoggerFactory;
 
 /**

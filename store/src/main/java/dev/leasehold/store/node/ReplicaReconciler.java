@@ -1,6 +1,7 @@
 package dev.leasehold.store.node;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.store.peer.GroupConfiguration;
 import dev.leasehold.store.peer.PeerMessage.NodeStatus;
@@ -184,7 +185,8 @@ final class ReplicaReconciler {
       return;
     }
     LeaderPolicy.Transfer transfer = policy.chooseTransfer(localNode, leader.findSuccessors());
-    SlownessHistory history = slownessHistories.computeIfAbsent(groupId, _ -> new SlownessHistory());
+    SlownessHistory history =
+        slownessHistories.computeIfAbsent(groupId, _ -> new SlownessHistory());
     history.recordRound(status.term(), policy.hasAnyNodeResigned(), nowNanos);
     if (transfer != null
         && transfer.reason() == LeaderPolicy.Reason.SPEED
@@ -207,7 +209,8 @@ final class ReplicaReconciler {
             "Transferring the leadership of group {} to {}, because {} ({})",
             groupId,
             transfer.successorName(),
-            transfer.reason().description, policy.formatFigures());
+            transfer.reason().description,
+            policy.formatFigures());
         if (transfer.reason() == LeaderPolicy.Reason.SPEED) {
           leader.declineLeadership();
         }

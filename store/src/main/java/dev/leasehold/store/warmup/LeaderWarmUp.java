@@ -87,12 +87,20 @@ public final class LeaderWarmUp {
     CompletableFuture<WarmUpCluster> result = new CompletableFuture<>();
     NettyEventLoop loop = new NettyEventLoop(THREAD_NAME, result::completeExceptionally);
     loop.execute(
-        () -> runSteps(loop, new WarmUpCluster(loop, shardCount, registryFactory.get()), stepCount, result));
+        () ->
+            runSteps(
+                loop,
+                new WarmUpCluster(loop, shardCount, registryFactory.get()),
+                stepCount,
+                result));
     return result.whenComplete((_, _) -> loop.close());
   }
 
   private static void runSteps(
-      EventLoop loop, WarmUpCluster cluster, int stepCount, CompletableFuture<WarmUpCluster> result) {
+      EventLoop loop,
+      WarmUpCluster cluster,
+      int stepCount,
+      CompletableFuture<WarmUpCluster> result) {
     if (cluster.getStepCount() == stepCount) {
       cluster.close();
       result.complete(cluster);

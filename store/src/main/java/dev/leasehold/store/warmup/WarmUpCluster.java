@@ -80,7 +80,8 @@ final class WarmUpCluster {
                   () -> Long.MAX_VALUE,
                   () -> false,
                   new OutputBudget(HEAP_BYTES),
-                  inputBudget));
+                  inputBudget,
+                  () -> frameClock.getQueueLevel(shardId)));
       hosts.add(host);
       server.addGroup(host);
       frameClock.addSequencer(shardId, host::executeAfterMessages, host::isLeading);
@@ -154,7 +155,8 @@ final class WarmUpCluster {
   }
 
   private void startWorker() {
-    workers.addLast(new SyntheticWorker("synthetic-" + ++startedWorkerCount, world, createRouter()));
+    workers.addLast(
+        new SyntheticWorker("synthetic-" + ++startedWorkerCount, world, createRouter()));
   }
 
   private ClusterRouter createRouter() {
