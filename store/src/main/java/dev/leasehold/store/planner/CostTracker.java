@@ -6,7 +6,7 @@ package dev.leasehold.store.planner;
  */
 public final class CostTracker {
   /** An object becomes costly at this load, and stops being so at half of it. */
-  static final double MIN_LOAD = 0.05;
+  public static final double MIN_LOAD = 0.05;
 
   private static final int MIN_REPORT_COUNT = 3;
   private static final double NEW_REPORT_WEIGHT = 0.3;

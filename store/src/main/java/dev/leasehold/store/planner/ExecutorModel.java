@@ -143,7 +143,8 @@ final class ExecutorModel {
 
   /** Returns {@link #getFixedLoad} after {@code object} has arrived from {@code source}. */
   double predictFixedLoad(CostlyObject object, ExecutorModel source) {
-    double load = convertLoad(object, source) / (state.isCold() ? COLD_SPEED_FACTOR : 1);
+    boolean isColder = state.isCold() && !source.state.isCold();
+    double load = convertLoad(object, source) / (isColder ? COLD_SPEED_FACTOR : 1);
     return getFixedLoad() + load + Math.max(0, load - getHottestLoad());
   }
 

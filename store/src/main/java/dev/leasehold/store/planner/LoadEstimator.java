@@ -26,9 +26,10 @@ public final class LoadEstimator {
   /** A few objects say little about the next ones, so counts get this share of the mean added. */
   private static final double DAMPING_SHARE = 0.1;
 
-  // Speed is measured only with this much work.
+  // Speed is measured only with this much work. A lower load is mostly fixed overhead, by which an
+  // executor with more objects would seem faster.
   private static final int MIN_MEASURED_OBJECT_COUNT = 20;
-  private static final double MIN_MEASURED_LOAD = 0.05;
+  private static final double MIN_MEASURED_LOAD = 0.15;
 
   private final double[] loads = new double[HISTORY_COUNT];
   private final int[] objectCounts = new int[HISTORY_COUNT];
@@ -45,16 +46,17 @@ public final class LoadEstimator {
    *
    * @param load the share of the interval in which the executor was busy
    * @param costlyLoad the part of {@code load} that costly objects caused
+   * @param hasHotObject whether the report lists one, even if that does not count as costly yet
    * @param objectCount the number of ordinary objects
    */
-  public void addReport(double load, double costlyLoad, int objectCount) {
+  public void addReport(double load, double costlyLoad, boolean hasHotObject, int objectCount) {
     double demand = load + (SATURATION_FACTOR - 1) * Math.max(0, load - SATURATED_LOAD);
     double ordinaryShare = load <= costlyLoad ? 0 : 1 - costlyLoad / load;
     loads[reportCount % HISTORY_COUNT] = demand * ordinaryShare;
     objectCounts[reportCount % HISTORY_COUNT] = objectCount;
     reportCount++;
     saturatedCount = load >= SATURATED_LOAD ? saturatedCount + 1 : 0;
-    if (costlyLoad == 0 && objectCount >= MIN_MEASURED_OBJECT_COUNT && load >= MIN_MEASURED_LOAD) {
+    if (!hasHotObject && objectCount >= MIN_MEASURED_OBJECT_COUNT && load >= MIN_MEASURED_LOAD) {
       double sample = demand / objectCount;
       loadPerObject += (sample - loadPerObject) / (loadPerObject == 0 ? 1 : HISTORY_COUNT);
     }

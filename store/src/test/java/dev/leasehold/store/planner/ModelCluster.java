@@ -79,7 +79,10 @@ final class ModelCluster {
                     0,
                     !getRest(id).isWaiting(round * ROUND_NANOS))));
     executor.estimator.addReport(
-        load, costly.stream().mapToDouble(CostlyObject::load).sum(), executor.objectCount);
+        load,
+        costly.stream().mapToDouble(CostlyObject::load).sum(),
+        !costly.isEmpty(),
+        executor.objectCount);
     return new ExecutorState(
         executor.index,
         "worker-" + executor.index,

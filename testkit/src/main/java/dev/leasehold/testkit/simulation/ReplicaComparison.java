@@ -18,14 +18,49 @@ final class ReplicaComparison {
   private final Map<Integer, Long> summaries = new HashMap<>();
   private final TreeMap<Integer, Map<String, Long>> digests = new TreeMap<>();
 
+  /** By the other shard's ID. */
+  private final Map<Integer, ChannelEnds> latestEnds = new HashMap<>();
+
+  private final Map<Integer, ChannelEnds> inheritedEnds;
+
+  /** The sequence numbers up to which a shard has sent to another one, and received from it. */
+  record ChannelEnds(long sentEnd, long receivedEnd) {
+    ChannelEnds mergeWith(ChannelEnds other) {
+      return new ChannelEnds(
+          Math.max(sentEnd, other.sentEnd), Math.max(receivedEnd, other.receivedEnd));
+    }
+  }
+
   ReplicaComparison(int shardId) {
+    this(shardId, Map.of());
+  }
+
+  private ReplicaComparison(int shardId, Map<Integer, ChannelEnds> inheritedEnds) {
     this.shardId = shardId;
+    this.inheritedEnds = inheritedEnds;
+    latestEnds.putAll(inheritedEnds);
+  }
+
+  /** Returns the comparison for a new shard with the same ID. */
+  ReplicaComparison createSuccessor() {
+    return new ReplicaComparison(shardId, Map.copyOf(latestEnds));
+  }
+
+  /** Returns where the earlier shards with this ID left their channels to {@code otherShardId}. */
+  ChannelEnds getInheritedEnds(int otherShardId) {
+    return inheritedEnds.getOrDefault(otherShardId, new ChannelEnds(0, 0));
   }
 
   void compareSummary(String replicaName, int entryCount, ShardState state) {
     long summary = StateDigest.computeSummary(state);
     if (summaries.computeIfAbsent(entryCount, _ -> summary) != summary) {
       throw createDivergence(replicaName, entryCount, "headers or counters");
+    }
+    for (int otherId : state.getShardMap().getShardIds()) {
+      latestEnds.merge(
+          otherId,
+          new ChannelEnds(state.outboxes[otherId].getNextSequence(), state.getReceivedEnd(otherId)),
+          ChannelEnds::mergeWith);
     }
   }
 

@@ -137,8 +137,12 @@ final class SimulatedBackup {
 
   private void checkChannel(int sourceId, int targetId, Outbox outbox, long receivedEnd) {
     // A shard whose ID was used before begins with the other shards' numbers for its predecessor.
-    if ((receivedEnd < outbox.getTrimmedCount() && !cluster.hasReusedId(targetId))
-        || (receivedEnd > outbox.getNextSequence() && !cluster.hasReusedId(sourceId))) {
+    long inheritedReceivedEnd =
+        comparisons.get(shardIds.indexOf(targetId)).getInheritedEnds(sourceId).receivedEnd();
+    long inheritedSentEnd =
+        comparisons.get(shardIds.indexOf(sourceId)).getInheritedEnds(targetId).sentEnd();
+    if (Math.max(receivedEnd, inheritedReceivedEnd) < outbox.getTrimmedCount()
+        || receivedEnd > Math.max(outbox.getNextSequence(), inheritedSentEnd)) {
       throw new IllegalStateException(
           "In the backup, shard %d has received %d messages of shard %d; expected %d to %d"
               .formatted(

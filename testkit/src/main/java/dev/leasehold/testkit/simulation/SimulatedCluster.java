@@ -80,7 +80,6 @@ public final class SimulatedCluster {
   final Map<String, SimulatedStore> stores = new TreeMap<>();
   private final Map<String, SimulatedProcess> processes = new TreeMap<>();
   private final List<ReplicaComparison> comparisons = new ArrayList<>();
-  private final Set<Integer> reusedShardIds = new HashSet<>();
   private final SimulatedWorld world;
   private final Options options;
   final MeterRegistry workerMeters = new SimpleMeterRegistry();
@@ -510,13 +509,15 @@ public final class SimulatedCluster {
   private SimulatedGroup addGroup(int shardId) {
     SimulatedGroup group = new SimulatedGroup(scheduler, network, random.split());
     group.proposalListener = entry -> proposalListener.accept(shardId, entry);
+    if (!shards.isEmpty()) {
+      group.restrictLeaders(shards.getFirst().getLeaderFilter());
+    }
     if (shardId == shards.size()) {
       shards.add(group);
       comparisons.add(new ReplicaComparison(shardId));
     } else {
       shards.set(shardId, group);
-      reusedShardIds.add(shardId);
-      comparisons.set(shardId, new ReplicaComparison(shardId));
+      comparisons.set(shardId, comparisons.get(shardId).createSuccessor());
     }
     return group;
   }
@@ -530,8 +531,8 @@ public final class SimulatedCluster {
         });
   }
 
-  boolean hasReusedId(int shardId) {
-    return reusedShardIds.contains(shardId);
+  boolean hostsEveryShardOnEveryStore() {
+    return storeNames.size() == options.replicaCount();
   }
 
   ShardMap getInitialMap() {

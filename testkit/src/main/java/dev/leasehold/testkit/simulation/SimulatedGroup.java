@@ -139,6 +139,10 @@ final class SimulatedGroup {
     mayLead = filter;
   }
 
+  Predicate<String> getLeaderFilter() {
+    return mayLead;
+  }
+
   /** Ends the current term. Its leader learns of that within {@code maxNoticeNanos}. */
   void deposeLeader(long maxNoticeNanos) {
     if (current != null) {

@@ -30,6 +30,7 @@ final class SimulatedMoves {
   private long lastMoveId;
   private boolean isChanging;
   private boolean isStopped;
+  private boolean addsShards = true;
 
   SimulatedMoves(SimulatedCluster cluster, long seed) {
     this.cluster = cluster;
@@ -110,7 +111,7 @@ final class SimulatedMoves {
 
   /** Makes one random change after another, until {@link #stopChanges}. */
   void startRandomChanges() {
-    if (isStopped) {
+    if (isStopped || (!addsShards && shardMap.getShardCount() == 1)) {
       return;
     }
     isChanging = true;
@@ -121,6 +122,11 @@ final class SimulatedMoves {
               cluster.scheduler.schedule(
                   random.nextLong(300 * Scheduler.MILLISECOND), this::startRandomChanges);
             });
+  }
+
+  /** Limits the random changes to moves and removals. */
+  void stopAdditions() {
+    addsShards = false;
   }
 
   /** Lets the open change continue, and begins no other. */
@@ -186,7 +192,7 @@ final class SimulatedMoves {
 
   private CompletableFuture<?> startRandomChange() {
     int shardCount = shardMap.getShardCount();
-    if (shardCount == 1 || (shardCount < MAX_SHARD_COUNT && random.nextInt(6) == 0)) {
+    if (shardCount == 1 || (addsShards && shardCount < MAX_SHARD_COUNT && random.nextInt(6) == 0)) {
       return addShard();
     }
     if (random.nextInt(6) == 0) {

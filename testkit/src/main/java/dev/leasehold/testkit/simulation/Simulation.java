@@ -184,12 +184,15 @@ public final class Simulation {
       cluster.scheduler.runFor(cluster.random.nextLong(maxIntervalNanos));
     }
     faults.stop();
-    if (moves != null) {
+    if (moves != null && !cluster.hostsEveryShardOnEveryStore()) {
       // The lasting faults spare a majority only of the shards that exist when they begin.
-      moves.stopChanges();
+      moves.stopAdditions();
     }
     if (cluster.random.nextBoolean()) {
       runWithFaultyMinority();
+    }
+    if (moves != null) {
+      moves.stopChanges();
     }
     return Duration.ofNanos(cluster.scheduler.getNanoTime() - startNanos);
   }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The planner's moves on a running cluster. */
 class PlacementTest extends PlacementTestBase {
@@ -84,7 +85,22 @@ class PlacementTest extends PlacementTestBase {
 
   @Test
   void givesEachHotObjectAnExecutorToItself() {
-    cluster.workers.values().forEach(worker -> worker.executorThread.setTurnCostNanos(210_000));
+    checkIsolationOfHotObjects(/* turnCostNanos= */ 210_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/reviews/test-debt-0.5.0.md",
+      withExceptions = AssertionError.class)
+  void isolatesAHotObjectAtTheEdgeOfTheTolerance() {
+    checkIsolationOfHotObjects(/* turnCostNanos= */ 170_000);
+  }
+
+  private void checkIsolationOfHotObjects(long turnCostNanos) {
+    cluster
+        .workers
+        .values()
+        .forEach(worker -> worker.executorThread.setTurnCostNanos(turnCostNanos));
     Map<Integer, String> initialOwners = findOwners();
     List<Integer> hotBoxes =
         initialOwners.keySet().stream()
@@ -101,7 +117,7 @@ class PlacementTest extends PlacementTestBase {
     runForSeconds(6);
 
     assertThat(hotBoxes).map(findOwners()::get).map(this::countObjects).containsExactly(1, 1);
-    assertThat(countMoves(() -> runForSeconds(6))).as("moves after convergence").isZero();
+    assertThat(countMoves(() -> runForSeconds(35))).as("moves after convergence").isZero();
   }
 
   private void formGroups() {

@@ -69,6 +69,29 @@ class RecoveredSessionTest extends SessionTestBase {
     assertThat(listDeadLetters()).isEmpty();
   }
 
+  /** The recovery follows the attachments at once, so the other shard may send them again. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void endsSessionWhoseLostAttachmentIsResent(int lostShardId) {
+    PLAYERS.forEach(this::countSessions);
+    var survivor = new SimulatedBackup(cluster).takeBackup().get(lostShardId);
+    PLAYERS.forEach(player -> attach("worker-0", player, "phone"));
+    var shards = new ArrayList<>(new SimulatedBackup(cluster).takeBackup());
+    shards.set(lostShardId, survivor);
+    cluster.isDataLossAccepted = true;
+    cluster = cluster.restoreBackup(shards);
+    cluster.runFor(Duration.ofSeconds(30));
+
+    for (String player : PLAYERS) {
+      if (ShardMap.createUniform(2, false).getShardId(player) == lostShardId) {
+        assertThat(countSessions(player)).isIn("[0,0]", "[0,1]");
+      } else {
+        assertThat(countSessions(player)).isEqualTo("[0,1]");
+      }
+    }
+    assertThat(listDeadLetters()).isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void endsSessionOfInactiveObjectWithAnotherTimer(int lostShardId) {

@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A worker that renews its leases, but serves far worse than its peers, loses its objects. */
 class SlowWorkerTest extends PlacementTestBase {
@@ -37,6 +38,17 @@ class SlowWorkerTest extends PlacementTestBase {
     runForSeconds(10);
 
     assertThat(countObjects(SLOW_WORKER)).isZero();
+    assertNormal();
+    assertThat(countExpiries()).isZero();
+  }
+
+  /** A fix replaces the first assertion of the test above, but must still ignore steal time. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/reviews/test-debt-0.5.0.md",
+      withExceptions = AssertionError.class)
+  void leavesAWorkerWithASteadyRoundTripOf60MillisAtOnce() {
+    leavesAWorkerOnASlowLink(60, /* expectsExpiry= */ false);
   }
 
   @Test
@@ -151,6 +163,10 @@ class SlowWorkerTest extends PlacementTestBase {
   private void assertNormalAfterFiveSeconds() {
     assertThat(countObjects(SLOW_WORKER)).isPositive();
     runForSeconds(5);
+    assertNormal();
+  }
+
+  private void assertNormal() {
     assertThat(measureLongestCall(Duration.ofSeconds(15))).isLessThan(Duration.ofMillis(50));
     assertThat(findOwners()).hasSize(BOX_COUNT).doesNotContainValue(SLOW_WORKER);
   }

@@ -1,6 +1,7 @@
 package dev.leasehold.transport.netty;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import com.sun.management.ThreadMXBean;
 import dev.leasehold.protocol.FormatVersions;
@@ -101,6 +102,31 @@ class FramedConnectionTest {
     runOnLoop(() -> server.receiveFrom(client));
 
     assertThat(server.frames).containsExactly(frame);
+  }
+
+  @Test
+  void closesOnceItsPeerHasLeftThreeLargestFramesUnread() {
+    byte[] frame = new byte[1 << 20];
+    int[] sentCount = {0};
+    runOnLoop(
+        () ->
+            server
+                .channel
+                .pipeline()
+                .addFirst(
+                    new ChannelOutboundHandlerAdapter() {
+                      @Override
+                      public void flush(ChannelHandlerContext context) {
+                        // The socket takes nothing, so all output stays in the channel's buffer.
+                      }
+                    }));
+    while (sentCount[0] < 1_000 && server.channel.isOpen()) {
+      runOnLoop(() -> server.connection.send(frame));
+      runOnLoop(() -> sentCount[0]++);
+    }
+
+    assertThat(server.channel.isOpen()).isFalse();
+    assertThat(sentCount[0]).isCloseTo(3 * Connection.MAX_FRAME_BYTES / frame.length, within(4));
   }
 
   private void runOnLoop(Runnable task) {

@@ -1,6 +1,7 @@
 package dev.leasehold.store.shard.leader;
 
 import dev.leasehold.protocol.shard.WorkerMessage;
+import dev.leasehold.store.planner.CostTracker;
 import dev.leasehold.store.planner.ExecutorState;
 import dev.leasehold.store.planner.PlacementPlan;
 import dev.leasehold.store.planner.PlacementPlanner;
@@ -67,6 +68,8 @@ final class PlanningRounds {
     session.loadEstimator.addReport(
         report.loadPermille() / 1000.0,
         costly.acceptReport(session, report.costlyObjects()),
+        report.costlyObjects().stream()
+            .anyMatch(cost -> cost.loadPermille() >= 1000 * CostTracker.MIN_LOAD),
         Math.max(0, session.registration.objects.size() - session.costlyCount));
   }
 

@@ -103,6 +103,13 @@ public final class MovedMessages {
     return range;
   }
 
+  /** Counts the unconsumed messages to some targets. It reads all of them. */
+  public static long countMessages(ShardState state, Predicate<String> filter) {
+    long[] count = {0};
+    visitMessages(state, filter, _ -> ++count[0] > 0);
+    return count[0];
+  }
+
   /**
    * Visits the unconsumed messages to some targets. A result of false skips the rest of one stored
    * queue.

@@ -1,0 +1,26 @@
+# Tests that had been relaxed, and their restoration
+
+By a model that wrote neither the code nor the changes. The [check of scale-out](independent-check-of-scale-out.md#changed-tests) had judged these tests weaker than before.
+
+| Test | What had been lost | Now | Result |
+|---|---|---|---|
+| `SlowWorkerTest` | A worker with a round trip of 60 ms had to be left in 5 s. Its replacement allowed 25 s, and checked neither the calls' latency nor expiries | The replacement checks both again. The old case is back | The old case is an expected failure: the delay of 20 s keeps steal time from evacuating workers, but a steady delay could be told from that by its minimum |
+| `PlacementTest` | The hot objects' turn cost had been raised from 170 to 210 µs | Both costs run, and no object may move for 35 s instead of 6 | Found the three defects below. 170 µs is an expected failure: that load is at the edge of the tolerance |
+| `RecoveredSessionTest` | A recovery while an attachment was still in an outbox | A case of its own. The attachment was seen to be resent | Passes |
+| `simulate --moves` | No change of the shards began while a minority stayed faulty | Moves and removals continue then, and additions if every store node hosts every shard | Passes |
+| `SimulatedBackup.checkCut` | One bound of a channel was skipped for good once a shard ID had been reused | The bound is the position at which the earlier shard with that ID left the channel | Passes |
+| `LeaderInvariants` | While a backlog was forwarded, any object's message could be missing from the queues | Only the forwarded objects are exempt | Passes |
+| `ClockedConnectionTest.boundsTheInputOfAStalledStream` | Removed with the streams. Each thread now has its own socket, whose bound had no test | `FramedConnectionTest` requires that a connection closes at that bound | Passes |
+
+Commit b760d6bf restored `VolatileFaultTest`, `PlacementPlannerTest` and `VolatileStateTest` exactly: the same seeds and assertions as before they were relaxed, with the two failing cases
+as expected failures.
+
+## Hot objects kept moving under a steady load
+
+With either turn cost, the two hot objects changed executors again every 12 to 25 s, and 199 other objects made room each time. The test's 6 s had been too short to show it.
+
+| Cause | Fix |
+|---|---|
+| An executor's speed was its load per object, measured from a load of 5%. That is mostly fixed overhead, so an executor with twice the objects seemed twice as fast, and attracted the hot object | Speed is measured from 15% |
+| The first two reports of a hot object counted as ordinary load, so its executor seemed four times as slow. Both hot objects left the executor that had just been emptied for them | A report with a hot object does not count toward the speed |
+| With those fixed, two hot objects on one executor were not separated: a cold destination counted as slower, although the source was as cold | The factor applies only if the source is warm |
