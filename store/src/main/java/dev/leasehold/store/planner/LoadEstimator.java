@@ -26,16 +26,21 @@ public final class LoadEstimator {
   /** A few objects say little about the next ones, so counts get this share of the mean added. */
   private static final double DAMPING_SHARE = 0.1;
 
-  // Speed is measured only with this much work. A lower load is mostly fixed overhead, by which an
-  // executor with more objects would seem faster.
+  // Speed is measured only with this much work.
   private static final int MIN_MEASURED_OBJECT_COUNT = 20;
-  private static final double MIN_MEASURED_LOAD = 0.15;
+  private static final double MIN_MEASURED_LOAD = 0.05;
+
+  // A load below this is largely fixed overhead, by which an executor with more objects would seem
+  // faster. It counts only near the mean object count.
+  private static final double MIN_PROPORTIONAL_LOAD = 0.2;
+  private static final double MAX_COUNT_DEVIATION = 0.2;
 
   private final double[] loads = new double[HISTORY_COUNT];
   private final int[] objectCounts = new int[HISTORY_COUNT];
   private int reportCount;
   private int saturatedCount;
   private double loadPerObject;
+  private double latestMeanCount;
 
   static double dampCount(double objectCount, double meanCount) {
     return objectCount + Math.max(1, DAMPING_SHARE * meanCount);
@@ -56,7 +61,13 @@ public final class LoadEstimator {
     objectCounts[reportCount % HISTORY_COUNT] = objectCount;
     reportCount++;
     saturatedCount = load >= SATURATED_LOAD ? saturatedCount + 1 : 0;
-    if (!hasHotObject && objectCount >= MIN_MEASURED_OBJECT_COUNT && load >= MIN_MEASURED_LOAD) {
+    boolean isComparable =
+        load >= MIN_PROPORTIONAL_LOAD
+            || Math.abs(objectCount - latestMeanCount) <= MAX_COUNT_DEVIATION * latestMeanCount;
+    if (isComparable
+        && !hasHotObject
+        && objectCount >= MIN_MEASURED_OBJECT_COUNT
+        && load >= MIN_MEASURED_LOAD) {
       double sample = demand / objectCount;
       loadPerObject += (sample - loadPerObject) / (loadPerObject == 0 ? 1 : HISTORY_COUNT);
     }
@@ -72,6 +83,7 @@ public final class LoadEstimator {
 
   /** Returns the load with {@code objectCount} objects, if executors average {@code meanCount}. */
   public Load estimateLoad(int objectCount, double meanCount) {
+    latestMeanCount = meanCount;
     int lowCount = saturatedCount >= RECENT_COUNT ? RECENT_COUNT : HISTORY_COUNT;
     double low = reportCount < RECENT_COUNT ? 0 : MAX_LOAD;
     double[] recent = new double[Math.min(RECENT_COUNT, reportCount)];
