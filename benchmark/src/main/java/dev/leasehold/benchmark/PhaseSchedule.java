@@ -12,10 +12,12 @@ import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** Turns the options of a run into its sequence of phases. */
 record PhaseSchedule(
@@ -24,7 +26,8 @@ record PhaseSchedule(
     GeneratorGroup generators,
     WorldInstaller installer,
     FaultInjector injector,
-    PhaseRunner runner) {
+    PhaseRunner runner,
+    Consumer<String> progress) {
   /**
    * Lets the commands that a phase or the planning of a fault has delayed finish before the fault.
    */
@@ -40,6 +43,17 @@ record PhaseSchedule(
   private static final int RESTART_DURATION_FACTOR = 3;
 
   void runPhases() throws IOException, InterruptedException {
+    Instant steadyStateEnd = Instant.now().plus(options.warmUp()).plus(options.duration());
+    List<WorldOptions.ExternalFault> externalFaults =
+        options.externalFaults().stream()
+            .sorted(Comparator.comparing(fault -> fault.getTime(steadyStateEnd)))
+            .toList();
+    for (WorldOptions.ExternalFault fault : externalFaults) {
+      progress.accept(
+          "The fault of %s is due at %d"
+              .formatted(
+                  fault.nodeNames().getFirst(), fault.getTime(steadyStateEnd).getEpochSecond()));
+    }
     Duration rampDuration = options.warmUp().dividedBy(3);
     runner.runPhase(
         "ramp-up", getRate() / 4, 1, rampDuration, new PhasePlan(_ -> injector.warmUpProbes()));
@@ -48,8 +62,8 @@ record PhaseSchedule(
     for (Fault fault : options.faults()) {
       applyFault(fault);
     }
-    for (WorldOptions.ExternalFault fault : options.externalFaults()) {
-      observeExternalFault(fault);
+    for (WorldOptions.ExternalFault fault : externalFaults) {
+      observeExternalFault(fault, fault.getTime(steadyStateEnd));
       cluster.refreshNodes();
     }
   }
@@ -57,10 +71,10 @@ record PhaseSchedule(
   /**
    * A fault that comes too early is reported as missed, and the run continues to its final check.
    */
-  private void observeExternalFault(WorldOptions.ExternalFault fault)
+  private void observeExternalFault(WorldOptions.ExternalFault fault, Instant time)
       throws IOException, InterruptedException {
     String name = "external " + fault.nodeNames().getFirst();
-    Instant phaseStart = fault.time().minus(EXTERNAL_LEAD_TIME);
+    Instant phaseStart = time.minus(EXTERNAL_LEAD_TIME);
     if (Instant.now().isAfter(phaseStart)) {
       cluster.getRunningNodes().stream()
           .filter(node -> fault.nodeNames().contains(node.name()))
@@ -68,17 +82,16 @@ record PhaseSchedule(
       runner.runPhase("MISSED " + name, getRate(), 1, options.faultDuration(), PhasePlan.NONE);
       return;
     }
-    Thread.sleep(Duration.between(Instant.now(), fault.time().minus(EXTERNAL_PLANNING_TIME)));
+    Thread.sleep(Duration.between(Instant.now(), time.minus(EXTERNAL_PLANNING_TIME)));
     cluster.refreshNodes();
     boolean isRestart = fault.nodeNames().contains(WorldOptions.ExternalFault.ALL_NODES);
     PhasePlan plan =
         fault.nodeNames().contains(WorldOptions.ExternalFault.NO_NODE)
             ? PhasePlan.NONE
             : isRestart
-                ? injector.planExternalRestart(fault.time())
+                ? injector.planExternalRestart(time)
                 : injector.planExternalFault(
-                    fault.nodeNames().stream().map(this::resolveRole).distinct().toList(),
-                    fault.time());
+                    fault.nodeNames().stream().map(this::resolveRole).distinct().toList(), time);
     Duration duration =
         options.faultDuration().multipliedBy(isRestart ? RESTART_DURATION_FACTOR : 1);
     Thread.sleep(Duration.between(Instant.now(), phaseStart));

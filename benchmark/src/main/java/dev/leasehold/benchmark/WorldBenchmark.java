@@ -1,6 +1,7 @@
 package dev.leasehold.benchmark;
 
 import dev.leasehold.admin.cluster.LocalCluster;
+import dev.leasehold.benchmark.access.BulkImport;
 import dev.leasehold.benchmark.access.TargetCluster;
 import dev.leasehold.benchmark.breakdown.HardwareLimit;
 import dev.leasehold.benchmark.breakdown.NodeInterval;
@@ -103,7 +104,10 @@ public final class WorldBenchmark {
       var tokens = CompletableFuture.supplyAsync(this::createTokens, Thread::startVirtualThread);
       Duration importDuration =
           installer.installWorld(
-              tickingObjects.size(), options.definition().describeVariant(), progress);
+              tickingObjects.size(),
+              options.definition().describeVariant(),
+              () -> importWorld(generators),
+              progress);
       WorldSnapshot before = readIdleWorld();
       progress.accept(
           "Connecting %d players from %d generators"
@@ -152,7 +156,8 @@ public final class WorldBenchmark {
         injector.waitForTickingObjects();
         tickWindow.markAllTicking();
         sampler.expectTicks((double) tickingObjects.size() / TickWindow.TICK_INTERVAL.toSeconds());
-        new PhaseSchedule(options, cluster, generators, installer, injector, runner).runPhases();
+        new PhaseSchedule(options, cluster, generators, installer, injector, runner, progress)
+            .runPhases();
         timeline.stopSampling();
         onLoadEnded.accept(createReport.apply(FinalCheck.PENDING));
         clockUncertaintyMillis = generators.measureClockUncertaintyMillis();
@@ -189,6 +194,14 @@ public final class WorldBenchmark {
       verifyRefusals(runner.summarizePhases());
       return createReport.apply(
           new FinalCheck(clockUncertaintyMillis, isOnSchedule, idleChain, limit, failure));
+    }
+  }
+
+  private void importWorld(GeneratorGroup generators) {
+    if (options.remoteGenerators() != null && cluster.getOtherInstallation() == null) {
+      generators.importWorld(cluster.getAdminClient());
+    } else {
+      BulkImport.importChunks(cluster, workload.getChunkCount(), workload::generateChunk);
     }
   }
 

@@ -3,7 +3,6 @@ package dev.leasehold.benchmark;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.leasehold.admin.client.AdminException;
-import dev.leasehold.benchmark.access.BulkImport;
 import dev.leasehold.benchmark.access.TargetCluster;
 import dev.leasehold.benchmark.workload.ScriptResources;
 import dev.leasehold.benchmark.workload.Workload;
@@ -41,7 +40,8 @@ final class WorldInstaller {
   }
 
   /** Leaves ticks paused. Returns the duration of the import, which is zero if none was needed. */
-  Duration installWorld(int tickingCount, String variant, Consumer<String> progress)
+  Duration installWorld(
+      int tickingCount, String variant, Runnable importWorld, Consumer<String> progress)
       throws IOException, InterruptedException {
     JsonNode marker = readMarker();
     String description =
@@ -62,7 +62,7 @@ final class WorldInstaller {
     updateMarker("layout", description);
     progress.accept("Importing " + description);
     long startNanos = System.nanoTime();
-    BulkImport.importChunks(cluster, workload.getChunkCount(), workload::generateChunk);
+    importWorld.run();
     updateMarker("isImported", true);
     return Duration.ofNanos(System.nanoTime() - startNanos);
   }

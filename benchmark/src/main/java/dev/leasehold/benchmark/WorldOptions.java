@@ -5,6 +5,7 @@ import dev.leasehold.benchmark.generator.WorkloadDefinition;
 import dev.leasehold.benchmark.workload.Workload;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -36,8 +37,13 @@ public record WorldOptions(
     int generatorCount,
     GeneratorSource.@Nullable Remote remoteGenerators) {
 
-  /** A failure of nodes that the user causes at {@code time}, such as on other machines. */
-  public record ExternalFault(List<String> nodeNames, Instant time) {
+  /**
+   * A failure of nodes that the user causes, such as on other machines.
+   *
+   * @param offset from 1970, or from the planned end of the steady-state phase if {@code
+   *     isRelative}
+   */
+  public record ExternalFault(List<String> nodeNames, Duration offset, boolean isRelative) {
     static final String LEADER = ":leader";
     static final String HOT_WORKER = ":hot-worker";
     static final String ALL_NODES = ":all";
@@ -47,5 +53,11 @@ public record WorldOptions(
 
     /** Names that stand for the nodes that have this role shortly before the fault. */
     static final Set<String> ROLES = Set.of(LEADER, HOT_WORKER, ALL_NODES, NO_NODE);
+
+    /** Returns a whole second for a relative fault with such an offset. */
+    Instant getTime(Instant steadyStateEnd) {
+      return (isRelative ? steadyStateEnd.truncatedTo(ChronoUnit.SECONDS) : Instant.EPOCH)
+          .plus(offset);
+    }
   }
 }

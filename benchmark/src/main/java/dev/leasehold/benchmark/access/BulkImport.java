@@ -1,5 +1,6 @@
 package dev.leasehold.benchmark.access;
 
+import dev.leasehold.admin.client.AdminClient;
 import dev.leasehold.admin.concurrent.TaskGroup;
 import dev.leasehold.admin.data.ImportSession;
 import dev.leasehold.admin.data.ImportSource;
@@ -28,7 +29,7 @@ public final class BulkImport {
     try {
       OtherInstallation installation = cluster.getOtherInstallation();
       if (installation == null) {
-        importDirectly(cluster, chunkCount, chunks);
+        importDirectly(cluster.getAdminClient(), chunkCount, chunks);
       } else {
         importThroughFile(
             installation, cluster.getLocalCluster().getDirectory(), chunkCount, chunks);
@@ -66,8 +67,8 @@ public final class BulkImport {
     }
   }
 
-  private static void importDirectly(
-      TargetCluster cluster, int chunkCount, IntFunction<byte[]> chunks)
+  /** As {@link #importChunks}, for nodes of this version. */
+  public static void importDirectly(AdminClient admin, int chunkCount, IntFunction<byte[]> chunks)
       throws IOException, InterruptedException {
     int sourceCount = Math.min(chunkCount, Runtime.getRuntime().availableProcessors());
     List<ImportSource> sources =
@@ -85,7 +86,7 @@ public final class BulkImport {
                                     .mapToObj(chunks)
                                     .iterator())))
             .toList();
-    try (var session = new ImportSession(cluster.getAdminClient())) {
+    try (var session = new ImportSession(admin)) {
       session.importSources(sources, _ -> {});
     }
   }

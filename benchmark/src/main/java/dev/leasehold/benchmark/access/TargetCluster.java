@@ -128,7 +128,7 @@ public final class TargetCluster implements AutoCloseable {
     return requireNonNull(local, "the cluster is not local");
   }
 
-  @Nullable OtherInstallation getOtherInstallation() {
+  public @Nullable OtherInstallation getOtherInstallation() {
     return installation;
   }
 

@@ -5,7 +5,6 @@ import dev.leasehold.benchmark.WorldOptions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -14,7 +13,8 @@ import picocli.CommandLine.Option;
 
 /** The options of the phases that follow the steady-state one. */
 final class FaultOptions {
-  private static final Pattern EXTERNAL_FAULT = Pattern.compile("([^@]+)@(\\d{1,12}(?:\\.\\d+)?)");
+  private static final Pattern EXTERNAL_FAULT =
+      Pattern.compile("([^@]+)@(\\+?)(\\d{1,12}(?:\\.\\d+)?)");
 
   @Option(
       names = "--faults",
@@ -28,7 +28,8 @@ final class FaultOptions {
       names = "--external-fault",
       paramLabel = "NODES@TIME",
       description =
-          "Measure a failure that you cause: node names separated by commas, and seconds since 1970."
+          "Measure a failure that you cause: node names separated by commas, and seconds since 1970,"
+              + " or +SECONDS after the steady-state phase."
               + " A name can also be :leader, :hot-worker, :all or :none. Repeatable.")
   private List<String> externalFaults = new ArrayList<>();
 
@@ -59,10 +60,7 @@ final class FaultOptions {
   }
 
   List<WorldOptions.ExternalFault> getExternalFaults() {
-    return externalFaults.stream()
-        .map(FaultOptions::parseExternalFault)
-        .sorted(Comparator.comparing(WorldOptions.ExternalFault::time))
-        .toList();
+    return externalFaults.stream().map(FaultOptions::parseExternalFault).toList();
   }
 
   Duration getFaultDuration() {
@@ -85,13 +83,18 @@ final class FaultOptions {
     Matcher parts = EXTERNAL_FAULT.matcher(text);
     if (!parts.matches()) {
       throw new IllegalArgumentException(
-          "--external-fault ('" + text + "') must have the form NODE,NODE@SECONDS_SINCE_1970");
+          "--external-fault ('"
+              + text
+              + "') must have the form NODE,NODE@SECONDS_SINCE_1970 or NODE,NODE@+SECONDS");
     }
-    Instant time = Instant.ofEpochMilli(Math.round(1000 * Double.parseDouble(parts.group(2))));
-    if (time.isBefore(Instant.now())) {
+    boolean isRelative = !parts.group(2).isEmpty();
+    Duration offset = Duration.ofMillis(Math.round(1000 * Double.parseDouble(parts.group(3))));
+    Instant time = Instant.EPOCH.plus(offset);
+    if (!isRelative && time.isBefore(Instant.now())) {
       throw new IllegalArgumentException(
           "--external-fault ('" + text + "') is in the past: " + time);
     }
-    return new WorldOptions.ExternalFault(List.of(parts.group(1).split(",", -1)), time);
+    return new WorldOptions.ExternalFault(
+        List.of(parts.group(1).split(",", -1)), offset, isRelative);
   }
 }

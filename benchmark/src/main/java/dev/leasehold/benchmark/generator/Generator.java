@@ -21,6 +21,16 @@ interface Generator {
       List<String> tokens,
       WorldSnapshot before) {}
 
+  /**
+   * The workload's chunks whose indexes leave the remainder {@code index} when divided by {@code
+   * count}.
+   */
+  record ImportSlice(
+      WorkloadDefinition workload, List<URI> apiUrls, String adminToken, int index, int count) {}
+
+  /** Returns once the slice's objects are durable. */
+  void importSlice(ImportSlice slice);
+
   void setGatewayUrls(List<URI> urls);
 
   void startRun(Assignment assignment);

@@ -2,6 +2,7 @@ package dev.leasehold.benchmark.generator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.leasehold.admin.client.AdminClient;
 import dev.leasehold.benchmark.load.CommandStatistics;
 import dev.leasehold.benchmark.load.Parallel;
 import dev.leasehold.benchmark.load.RecoveryMeter;
@@ -14,10 +15,13 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /**
@@ -25,6 +29,11 @@ import java.util.function.Consumer;
  * their statistics and effects, and forwards the messages between them.
  */
 public final class GeneratorGroup implements AutoCloseable {
+  private static final int MAX_SLICE_OBJECT_COUNT = 100_000;
+
+  /** An import keeps two requests open for each URL, and the stores get those of all generators. */
+  private static final int MAX_SLICE_URL_COUNT = 3;
+
   private final WorkloadDefinition definition;
   private final Workload workload;
   private final Violations violations;
@@ -49,6 +58,39 @@ public final class GeneratorGroup implements AutoCloseable {
     isInThisProcess = source.isInThisProcess;
     stubs = source.acceptGenerators();
     stubs.forEach(stub -> stub.startReading(frame -> handleFrame(stub, frame)));
+  }
+
+  /**
+   * Imports the workload's world from all generators at once, because one machine's import is bound
+   * by its own cores. Each takes the next slice when it has finished one.
+   */
+  public void importWorld(AdminClient admin) {
+    int chunkCount = workload.getChunkCount();
+    int sliceCount =
+        Math.min(
+            chunkCount,
+            stubs.size()
+                * (int)
+                    Math.ceilDiv(
+                        workload.getStoredCount(), (long) stubs.size() * MAX_SLICE_OBJECT_COUNT));
+    var nextIndex = new AtomicInteger();
+    callAll(
+        generator -> {
+          for (int index = nextIndex.getAndIncrement();
+              index < sliceCount;
+              index = nextIndex.getAndIncrement()) {
+            // Each import spreads its requests from the start of its list.
+            List<URI> urls = new ArrayList<>(admin.getUrls());
+            Collections.shuffle(urls, new Random(index));
+            generator.importSlice(
+                new Generator.ImportSlice(
+                    definition,
+                    List.copyOf(urls.subList(0, Math.min(urls.size(), MAX_SLICE_URL_COUNT))),
+                    admin.getToken(),
+                    index,
+                    sliceCount));
+          }
+        });
   }
 
   public void setGatewayUrls(List<URI> urls) {

@@ -3,6 +3,9 @@ package dev.leasehold.benchmark.generator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.leasehold.admin.client.AdminClient;
+import dev.leasehold.admin.client.HttpClients;
+import dev.leasehold.benchmark.access.BulkImport;
 import dev.leasehold.benchmark.load.CommandStatistics;
 import dev.leasehold.benchmark.load.LoadGenerator;
 import dev.leasehold.benchmark.load.ReferenceClock;
@@ -17,6 +20,7 @@ import dev.leasehold.transport.machine.Polling;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -51,6 +55,7 @@ final class PartitionGenerator implements Generator, Peers, AutoCloseable {
   private volatile @Nullable Partition partition;
   private volatile @Nullable Started started;
   private @Nullable Future<?> flushTimer;
+  private @Nullable Workload cachedWorkload;
 
   PartitionGenerator(FrameLink link, ReferenceClock clock, @Nullable Path authorityFile) {
     this.link = link;
@@ -60,6 +65,33 @@ final class PartitionGenerator implements Generator, Peers, AutoCloseable {
         new Violations(
             (description, _) ->
                 link.sendFrame(FrameLink.Kind.VIOLATION, description.getBytes(UTF_8)));
+  }
+
+  @Override
+  public void importSlice(ImportSlice slice) {
+    Workload workload = getOrCreateWorkload(slice.workload());
+    HttpClient http = HttpClients.createBuilder(authorityFile).build();
+    try {
+      BulkImport.importDirectly(
+          new AdminClient(http, slice.apiUrls(), slice.adminToken()),
+          Math.ceilDiv(workload.getChunkCount() - slice.index(), slice.count()),
+          position -> workload.generateChunk(slice.index() + position * slice.count()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException("The import was interrupted", e);
+    } finally {
+      http.shutdownNow();
+    }
+  }
+
+  /** All requests of a run have the same definition. */
+  private Workload getOrCreateWorkload(WorkloadDefinition definition) {
+    if (cachedWorkload == null) {
+      cachedWorkload = definition.createWorkload();
+    }
+    return cachedWorkload;
   }
 
   @Override
@@ -75,7 +107,7 @@ final class PartitionGenerator implements Generator, Peers, AutoCloseable {
               .formatted(assignment.tokens().size(), GeneratorSource.getMaxSocketCount()));
     }
     partition = assignment.partition();
-    Workload workload = assignment.workload().createWorkload();
+    Workload workload = getOrCreateWorkload(assignment.workload());
     Workload.Run run =
         workload.startRun(
             assignment.before(),
