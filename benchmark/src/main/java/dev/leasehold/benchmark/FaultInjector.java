@@ -230,7 +230,19 @@ final class FaultInjector {
   }
 
   /** Waits until every ticking object has been placed on a running worker. */
-  void waitForTickingObjects() {
+  private void waitForTickingObjects() {
+    waitForPlacement(/* listsObjects= */ true);
+  }
+
+  /**
+   * Listing millions of objects takes minutes. An object that is still inactive when this returns
+   * has too few ticks in the final check, which thus becomes no weaker.
+   */
+  void waitForFirstPlacement() {
+    waitForPlacement(/* listsObjects= */ false);
+  }
+
+  private void waitForPlacement(boolean listsObjects) {
     LongSupplier countTicking =
         () -> (long) sampler.takeSample().getValue(Quantity.TICKING_OBJECTS);
     var progress =
@@ -238,7 +250,10 @@ final class FaultInjector {
     if (!Polling.waitUntil(
         RECOVERY_TIMEOUT,
         RECOVERY_POLL_INTERVAL,
-        () -> progress.isComplete(countTicking.getAsLong(), System.nanoTime()))) {
+        () ->
+            listsObjects
+                ? progress.isComplete(countTicking.getAsLong(), System.nanoTime())
+                : progress.isSettled(countTicking.getAsLong(), System.nanoTime()))) {
       throw new IllegalStateException(
           "Only %d of %d ticking objects are active after %d s"
               .formatted(

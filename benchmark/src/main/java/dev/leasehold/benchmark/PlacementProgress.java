@@ -29,6 +29,15 @@ final class PlacementProgress {
   }
 
   boolean isComplete(long activeCount, long nowNanos) {
+    if (isSettled(activeCount, nowNanos) && activeCount < objectCount) {
+      unlistedIds.removeAll(listActiveObjects.get());
+    }
+    return activeCount >= objectCount
+        || (nearlyCompleteSinceNanos != null && unlistedIds.isEmpty());
+  }
+
+  /** As {@link #isComplete}, but takes the last few objects to be moving, without a listing. */
+  boolean isSettled(long activeCount, long nowNanos) {
     if (activeCount < objectCount * (1 - MAX_MOVING_FRACTION)) {
       nearlyCompleteSinceNanos = null;
       return false;
@@ -36,12 +45,6 @@ final class PlacementProgress {
     if (nearlyCompleteSinceNanos == null) {
       nearlyCompleteSinceNanos = nowNanos;
     }
-    if (activeCount >= objectCount) {
-      return true;
-    }
-    if (nowNanos - nearlyCompleteSinceNanos >= SETTLING_NANOS) {
-      unlistedIds.removeAll(listActiveObjects.get());
-    }
-    return unlistedIds.isEmpty();
+    return activeCount >= objectCount || nowNanos - nearlyCompleteSinceNanos >= SETTLING_NANOS;
   }
 }

@@ -153,7 +153,7 @@ public final class WorldBenchmark {
       String failure = null;
       try (timeline) {
         var tickWindow = new TickWindow(cluster.getApi());
-        injector.waitForTickingObjects();
+        injector.waitForFirstPlacement();
         tickWindow.markAllTicking();
         sampler.expectTicks((double) tickingObjects.size() / TickWindow.TICK_INTERVAL.toSeconds());
         new PhaseSchedule(options, cluster, generators, installer, injector, runner, progress)
