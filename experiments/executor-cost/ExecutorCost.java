@@ -11,7 +11,9 @@ import dev.leasehold.benchmark.workload.Workload;
 import dev.leasehold.benchmark.world.WorldWorkload;
 import dev.leasehold.object.bulk.*;
 import dev.leasehold.protocol.CallIds;
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.codec.*;
+import dev.leasehold.protocol.control.NodeRole;
 import dev.leasehold.protocol.object.*;
 import dev.leasehold.protocol.release.Release;
 import dev.leasehold.protocol.shard.*;
@@ -23,14 +25,16 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.lang.management.ManagementFactory;
 import java.util.*;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import javax.management.ObjectName;
 
-/** Runs one real executor against a minimal in-memory shard, in virtual time. See README.md. */
+/** Runs two real executors in one thread against a minimal in-memory shard, in virtual time. See README.md. */
 public final class ExecutorCost implements EventLoop {
-  private static final long FRAME_NANOS = 5_000_000;
-  private static final long ROUND_TRIP_NANOS = 30_000_000;
-  private static final int EVICTION_BYTES = 48 << 20;
-  private static final int COMMANDS_PER_FRAME = 10;
+  private static final long FRAME_NANOS = 500_000L * Integer.getInteger("commandsPerFrame", 4);
+  private static final boolean SLEEPS = !Boolean.getBoolean("neverSleeps");
+  private static final long ROUND_TRIP_NANOS = 4_000_000;
+  private static final int COMMANDS_PER_FRAME = (int) (FRAME_NANOS / 500_000);
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
   private static final ObjectMapper JSON = new ObjectMapper();
 
@@ -47,19 +51,18 @@ public final class ExecutorCost implements EventLoop {
   private final Map<String, ObjectHeader> inactiveHeaders = new HashMap<>();
   private final Map<String, List<byte[]>> logs = new HashMap<>();
   private final Map<Long, OpenRead> reads = new HashMap<>();
-  private final List<Delivery> deliveries = new ArrayList<>();
+  private final Map<String, ObjectHeader> grantedHeaders = new HashMap<>();
+  private final Map<String, ShardConnection> executors = new HashMap<>();
   private List<? extends SimulatedClient> players;
   private Command[] commands;
-  private ShardConnection executorConnection;
-  private long nowNanos, taskCount, lastDeliveryId, batchNumber, cpuNanos, allocatedBytes;
-  private long wrongReplyCount, evictionSum;
-  private long[] evictionBuffer = {};
+  private long nowNanos, taskCount, lastDeliveryId, cpuNanos, allocatedBytes;
+  private long wrongReplyCount;
+  private long deadlineNanos = System.nanoTime();
 
   public static void main(String[] arguments) throws Exception {
     ExecutorCost harness = new ExecutorCost();
     harness.startWorld();
     harness.measurePeriod(Integer.parseInt(arguments[0]));
-    harness.evictionBuffer = new long[EVICTION_BYTES / Long.BYTES];
     if (arguments.length > 2) {
       ManagementFactory.getPlatformMBeanServer()
           .invoke(
@@ -75,7 +78,7 @@ public final class ExecutorCost implements EventLoop {
   }
 
   private void startWorld() throws Exception {
-    Workload workload = new WorldWorkload(0.05, 0, 0);
+    Workload workload = new WorldWorkload(0.05, 0, 0, false);
     SortedMap<String, String> sources = workload.readScripts();
     sources.replaceAll(
         (path, text) ->
@@ -84,7 +87,7 @@ public final class ExecutorCost implements EventLoop {
     Release release = new Release(1, sources, ScriptEngine.validate(sources));
     List<JsonNode> lines = GeneratedWorld.generateLines(workload);
     GeneratedWorld world = new GeneratedWorld(workload, lines);
-    players = world.getRun().getPlayers();
+    players = world.getRun(0).getPlayers();
     commands = new Command[players.size()];
     for (JsonNode json : lines) {
       ObjectLine line = ObjectLineParser.parseLine(JSON.writeValueAsBytes(json));
@@ -96,23 +99,31 @@ public final class ExecutorCost implements EventLoop {
       logs.put(line.id(), new ArrayList<>(List.of(object.data())));
     }
     Network network = (_, _, listener) -> new ShardConnection(listener);
-    LeaseRenewer renewer = new LeaseRenewer(new ClusterRouter(this, network, List.of("store")));
+    Supplier<ClusterRouter> routers = () -> new ClusterRouter(this, network, List.of("store"));
+    LeaseRenewer renewer = new LeaseRenewer("worker", NodeRole.WORKER, null, routers.get(), routers.get());
     renewer.start();
-    new ObjectExecutor(
-            new ExecutorContext(
-                "worker",
-                new ClusterRouter(this, network, List.of("store")),
-                renewer,
-                new SplittableRandom(2),
-                ScriptEngine.create(ScriptLimits.DEFAULT, _ -> {}),
-                _ -> CompletableFuture.completedFuture(release),
-                this,
-                new WorkerMetrics(registry),
-                System.out::println,
-                new WorkerMemory(8L << 30, () -> 0, (_, _) -> false),
-                ExecutorLimits.DEFAULT),
-            new TurnHistory(1 << 16, 0))
-        .start();
+    WorkerMetrics metrics = new WorkerMetrics(registry);
+    WorkerMemory memory = new WorkerMemory(8L << 30, () -> 0, (_, _) -> false);
+    for (String name : List.of("players", "rooms")) {
+      ObjectExecutor executor =
+          new ObjectExecutor(
+              new ExecutorContext(
+                  name,
+                  routers.get(),
+                  renewer,
+                  new SplittableRandom(name.hashCode()),
+                  ScriptEngine.create(ScriptLimits.DEFAULT, _ -> {}),
+                  _ -> CompletableFuture.completedFuture(release),
+                  this,
+                  metrics,
+                  System.out::println,
+                  memory,
+                  ExecutorLimits.DEFAULT,
+                  new DirectEndpoint(name, () -> null)),
+              new TurnHistory(1 << 15, 0));
+      executor.serveShards(Set.of(0));
+      executor.start();
+    }
     for (int frame = 0; frame < 100; frame++) {
       runFrame();
     }
@@ -127,9 +138,11 @@ public final class ExecutorCost implements EventLoop {
       for (int count = 0; count < COMMANDS_PER_FRAME; count++) {
         sendCommand(random.nextInt(commands.length));
       }
-      executorConnection.sendToWorker(new WorkerMessage.Deliveries(batchNumber, deliveries));
-      deliveries.clear();
+      executors.values().forEach(ShardConnection::sendDeliveries);
       runFrame();
+      // Other processes use the core meanwhile, so its caches are as cold as in a worker.
+      deadlineNanos = Math.max(deadlineNanos + FRAME_NANOS, System.nanoTime() + FRAME_NANOS / 10);
+      LockSupport.parkNanos(SLEEPS ? deadlineNanos - System.nanoTime() : 0);
     }
     turnCount += readCounter("leasehold.turns");
     recordBytes += readCounter("leasehold.batch.bytes");
@@ -144,12 +157,6 @@ public final class ExecutorCost implements EventLoop {
 
   private void runFrame() {
     nowNanos += FRAME_NANOS;
-    // A loaded host has no usable L3 cache, so a suspended handler is cold when it resumes.
-    if (nowNanos % ROUND_TRIP_NANOS == 0) {
-      for (int index = 0; index < evictionBuffer.length; index += 8) {
-        evictionSum += evictionBuffer[index];
-      }
-    }
     cpuNanos -= THREADS.getCurrentThreadCpuTime();
     allocatedBytes -= THREADS.getCurrentThreadAllocatedBytes();
     runExecutorTasks();
@@ -203,26 +210,38 @@ public final class ExecutorCost implements EventLoop {
 
   private void addDelivery(Delivery delivery) {
     grantIfInactive(delivery.objectId());
-    deliveries.add(delivery);
+    findExecutor(delivery.objectId()).deliveries.add(delivery);
+  }
+
+  /** As in a cluster, most of the orcs' calls are local, and those of commands are not. */
+  private ShardConnection findExecutor(String objectId) {
+    boolean isMovedOrc = objectId.startsWith("orc/") && Math.floorMod(objectId.hashCode(), 4) == 0;
+    return executors.get(objectId.startsWith("player/") || isMovedOrc ? "players" : "rooms");
   }
 
   private void grantIfInactive(String objectId) {
     ObjectHeader header = inactiveHeaders.remove(objectId);
     if (header != null) {
-      // A ticking object is never released, so its log is not kept.
-      var log = (header.flags() & ObjectFlags.TICKING) != 0 ? logs.remove(objectId) : logs.get(objectId);
-      executorConnection.sendToWorker(new WorkerMessage.Grant(List.of(new ObjectImage(header, log))));
+      grantedHeaders.put(objectId, header);
+      var granted = new WorkerMessage.GrantedObject(header, readImage(objectId).countLogBytes(), header.version());
+      findExecutor(objectId).sendToWorker(new WorkerMessage.Grant(List.of(granted)));
     }
   }
 
+  private ObjectImage readImage(String objectId) {
+    return new ObjectImage(grantedHeaders.get(objectId), logs.get(objectId));
+  }
+
   private void applyBatch(WorkerMessage.Batch batch) {
-    batchNumber = batch.batchNumber();
     int messageIndex = 0;
     for (ByteReader input = new ByteReader(batch.records()); input.hasRemaining(); ) {
       TurnRecord record = TurnRecord.CODEC.read(input);
       String id = record.objectId();
       if ((record.flags() & ObjectFlags.TICKING) == 0) {
         logs.get(id).add(record.data());
+      } else {
+        // A ticking object is never released, so its log is not kept.
+        logs.remove(id);
       }
       if ((record.flags() & ObjectFlags.RELEASE) != 0) {
         int flags = record.flags() & ObjectFlags.STATUS_MASK;
@@ -233,7 +252,7 @@ public final class ExecutorCost implements EventLoop {
         content.writeString(id);
         content.writeRaw(message.payload(), 0, message.payload().length);
         for (String target : message.targets()) {
-          var messageId = new TurnInput.MessageId(65, batchNumber, messageIndex++);
+          var messageId = new TurnInput.MessageId(64 + batch.registrationId(), batch.batchNumber(), messageIndex++);
           addDelivery(new Delivery.ObjectMessage(target, 1, messageId, content.toByteArray()));
         }
       }
@@ -261,13 +280,22 @@ public final class ExecutorCost implements EventLoop {
 
   private final class ShardConnection implements Connection {
     private final Listener listener;
-    private long linkId;
+    private final List<Delivery> deliveries = new ArrayList<>();
+    private long linkId, batchNumber;
 
     ShardConnection(Listener listener) {
       this.listener = listener;
       execute(() -> listener.onOpened(this));
-      sendToWorker(new LinkMessage.Welcome(Frame.PROTOCOL_VERSION, "cluster", 1, List.of("store")));
+      sendToWorker(new LinkMessage.Welcome(Frame.PROTOCOL_VERSION, "cluster", ShardMap.createUniform(1, false), List.of("store")));
       sendToWorker(new LinkMessage.LeaderAnnouncement(1));
+    }
+
+    void sendDeliveries() {
+      if (batchNumber != 0 || !deliveries.isEmpty()) {
+        sendToWorker(new WorkerMessage.Deliveries(batchNumber, deliveries));
+      }
+      deliveries.clear();
+      batchNumber = 0;
     }
 
     void sendToWorker(Message message) {
@@ -281,15 +309,22 @@ public final class ExecutorCost implements EventLoop {
     }
 
     private void handleFrame(Frame frame) {
-      linkId = frame.linkId();
+      linkId = frame.linkId() == 0 ? linkId : frame.linkId();
       switch (frame.message()) {
-        case WorkerMessage.Attach _ -> {
-          executorConnection = this;
-          sendToWorker(new WorkerMessage.Attached(1, 0, new WorldSettings(1, 1, false, List.of())));
+        case WorkerMessage.Attach attach -> {
+          executors.put(attach.workerName(), this);
+          sendToWorker(new WorkerMessage.Attached(executors.size(), 0, new WorldSettings(1, 1, false, List.of())));
         }
         case WorkerMessage.Renew renew ->
-            sendToWorker(new WorkerMessage.Renewed(1, renew.sendTimeNanos(), 1_000_000_000, 0));
-        case WorkerMessage.Batch batch -> applyBatch(batch);
+            sendToWorker(new WorkerMessage.Renewed(List.of(1L, 2L), renew.sendTimeNanos(), 1_000_000_000, 0, 0));
+        case WorkerMessage.Batch batch -> {
+          batchNumber = batch.batchNumber();
+          applyBatch(batch);
+        }
+        case ReplicaMessage.ReadLogs request -> {
+          var parts = request.logs().stream().map(log -> new ReplicaMessage.LogPart(readImage(log.objectId()), 0));
+          sendToWorker(new ReplicaMessage.Logs(request.requestId(), parts.toList(), true));
+        }
         case WorkerMessage.ReadResponses responses -> responses.answers().forEach(ExecutorCost.this::applyOutput);
         default -> {}
       }
