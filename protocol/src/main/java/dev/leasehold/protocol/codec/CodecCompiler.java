@@ -6,10 +6,10 @@ import static java.util.Objects.requireNonNull;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.ParameterizedType;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
@@ -18,6 +18,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Derives codecs from type declarations. */
 final class CodecCompiler {
+  private static final Map<Class<?>, String> SCALAR_NAMES =
+      Map.of(
+          int.class,
+          "Int",
+          long.class,
+          "Long",
+          boolean.class,
+          "Boolean",
+          double.class,
+          "Double",
+          String.class,
+          "String",
+          byte[].class,
+          "Bytes");
   private static final Map<Class<?>, ValueCodec> CACHE = new ConcurrentHashMap<>();
 
   static {
@@ -42,12 +56,12 @@ final class CodecCompiler {
 
   private static <T> void addScalar(
       Class<T> type, BiConsumer<ByteWriter, T> writer, Function<ByteReader, T> reader) {
-    CACHE.put(type, ContainerCodecs.createScalarCodec(type, writer, reader));
+    CACHE.put(type, SimpleCodecs.createScalarCodec(type, writer, reader));
   }
 
   private static ValueCodec createCodec(Class<?> type) {
     if (type.isEnum()) {
-      return ContainerCodecs.createEnumCodec(requireNonNull(type.getEnumConstants()));
+      return SimpleCodecs.createEnumCodec(requireNonNull(type.getEnumConstants()));
     }
     if (type.isRecord()) {
       return RecordCodecGenerator.generateCodec(
@@ -62,43 +76,44 @@ final class CodecCompiler {
     throw new IllegalArgumentException("Unsupported component type " + type);
   }
 
-  private static ValueCodec compileType(AnnotatedType type) {
-    ValueCodec codec;
-    if (type instanceof AnnotatedParameterizedType parameterized) {
-      AnnotatedType[] arguments = parameterized.getAnnotatedActualTypeArguments();
-      Class<?> container = (Class<?>) ((ParameterizedType) type.getType()).getRawType();
-      if (container == List.class) {
-        codec = ContainerCodecs.createListCodec(compileType(arguments[0]));
-      } else if (container == Map.class) {
-        codec =
-            ContainerCodecs.createMapCodec(compileType(arguments[0]), compileType(arguments[1]));
-      } else {
-        throw new IllegalArgumentException("Unsupported component type " + type);
-      }
-    } else {
-      Class<?> component = (Class<?>) type.getType();
-      // Without a tag before it, an empty record could take the marker of the next one.
-      if (component.isRecord() && RecordLayout.of(component).originalCount() == 0) {
-        throw new IllegalArgumentException("Empty " + component + " must be a tagged variant");
-      }
-      codec = compileClass(component);
+  private static ComponentCode compileType(AnnotatedType type) {
+    ComponentCode code =
+        type instanceof AnnotatedParameterizedType parameterized
+            ? compileContainer(parameterized)
+            : compileComponentClass((Class<?>) type.getType());
+    return type.isAnnotationPresent(Nullable.class) ? new ComponentCode.NullableOf(code) : code;
+  }
+
+  private static ComponentCode compileContainer(AnnotatedParameterizedType type) {
+    AnnotatedType[] arguments = type.getAnnotatedActualTypeArguments();
+    Class<?> container = (Class<?>) ((ParameterizedType) type.getType()).getRawType();
+    if (container == List.class) {
+      return new ComponentCode.ListOf(compileType(arguments[0]));
+    } else if (container == Map.class) {
+      return new ComponentCode.MapOf(compileType(arguments[0]), compileType(arguments[1]));
     }
-    return type.isAnnotationPresent(Nullable.class)
-        ? ContainerCodecs.createNullableCodec(codec)
-        : codec;
+    throw new IllegalArgumentException("Unsupported component type " + type);
+  }
+
+  private static ComponentCode compileComponentClass(Class<?> type) {
+    // Without a tag before it, an empty record could take the marker of the next one.
+    if (type.isRecord() && RecordLayout.of(type).originalCount() == 0) {
+      throw new IllegalArgumentException("Empty " + type + " must be a tagged variant");
+    }
+    String scalarName = SCALAR_NAMES.get(type);
+    return scalarName != null
+        ? new ComponentCode.Scalar(type, scalarName)
+        : new ComponentCode.Delegated(compileClass(type));
   }
 
   private static ValueCodec compileUnion(Class<?> type) {
-    NavigableMap<Integer, Class<?>> typesByTag = new TreeMap<>();
+    Map<Integer, Class<?>> typesByTag = new TreeMap<>();
     collectVariants(type, typesByTag);
-    Class<?>[] types = new Class<?>[typesByTag.lastKey() + 1];
-    ValueCodec[] variants = new ValueCodec[types.length];
+    List<UnionCodecGenerator.Variant> variants = new ArrayList<>();
     typesByTag.forEach(
-        (tag, variant) -> {
-          types[tag] = variant;
-          variants[tag] = compileClass(variant);
-        });
-    return ContainerCodecs.createUnionCodec(types, variants);
+        (tag, variant) ->
+            variants.add(new UnionCodecGenerator.Variant(tag, variant, compileClass(variant))));
+    return UnionCodecGenerator.generateCodec(type, variants);
   }
 
   private static void collectVariants(Class<?> type, Map<Integer, Class<?>> typesByTag) {

@@ -10,4 +10,8 @@ public abstract class ValueCodec {
   public abstract void write(ByteWriter output, @Nullable Object value);
 
   public abstract @Nullable Object read(ByteReader input);
+
+  protected static DecodingException createTagError(int tag) {
+    return new DecodingException("Unknown tag " + tag);
+  }
 }

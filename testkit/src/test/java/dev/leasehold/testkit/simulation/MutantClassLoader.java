@@ -77,7 +77,7 @@ final class MutantClassLoader extends ClassLoader {
       Path generator =
           Path.of(
               System.getProperty("leasehold.home"),
-              "protocol/src/main/java/dev/leasehold/protocol/codec/RecordCodecGenerator.java");
+              "protocol/src/main/java/dev/leasehold/protocol/codec/CodecClass.java");
       String lookup =
           "(MethodHandles.Lookup) type.getClassLoader().loadClass(\"%s\").getField(\"LOOKUP\").get(null)"
               .formatted(LookupHolder.class.getName());
