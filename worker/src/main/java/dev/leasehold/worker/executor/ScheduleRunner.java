@@ -18,6 +18,11 @@ import org.jspecify.annotations.Nullable;
 final class ScheduleRunner {
   private static final byte[] JSON_NULL = "null".getBytes(UTF_8);
 
+  // The limits of the window in alignTickDelay.
+  private static final int MAX_WINDOW_MILLIS = 16;
+  private static final int MIN_WINDOWS_PER_INTERVAL = 100;
+  private static final int OBJECTS_PER_WINDOW_MILLI = 256;
+
   private final WorkerMetrics metrics;
   private final TurnClock clock;
   private final Turn turn;
@@ -52,7 +57,9 @@ final class ScheduleRunner {
     long delayMillis =
         Math.min(
             getSleepDelayMillis(activation),
-            Math.min(getTickDelayMillis(activation), getTimerDelayMillis(activation)));
+            Math.min(
+                alignTickDelay(activation, getTickDelayMillis(activation)),
+                getTimerDelayMillis(activation)));
     MigrationWait wait = activation.getMigrationWait();
     return wait == null
         ? delayMillis
@@ -79,6 +86,24 @@ final class ScheduleRunner {
       runTick(activation);
     }
     return true;
+  }
+
+  /**
+   * Extends the wait for a tick to the end of a window that other ticks share, so that they run
+   * with their code in the processor's cache. The window grows with the number of ticking objects.
+   * See journal/decisions/execution/cold-turns.md.
+   */
+  private long alignTickDelay(Activation activation, long delayMillis) {
+    if (delayMillis <= 0 || delayMillis == TimerWheel.NEVER) {
+      return delayMillis;
+    }
+    int limitMillis =
+        Math.min(
+            activation.getSchedule().getIntervalMillis() / MIN_WINDOWS_PER_INTERVAL,
+            activation.registration.getActivations().getTickingCount() / OBJECTS_PER_WINDOW_MILLI);
+    // With powers of two, the windows of different intervals end together.
+    int windowMillis = Integer.highestOneBit(Math.clamp(limitMillis, 1, MAX_WINDOW_MILLIS));
+    return delayMillis + (-(clock.getUptimeMillis() + delayMillis) & (windowMillis - 1));
   }
 
   private long getTickDelayMillis(Activation activation) {
