@@ -1,6 +1,5 @@
 package dev.leasehold.script;
 
-import dev.leasehold.protocol.codec.ByteReader;
 import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.script.replay.LogEntry;
 import dev.leasehold.script.replay.LogEntryCodec;
@@ -11,77 +10,72 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Joins the deltas of an object's turns that are saved in one record. A handler that begins and
- * finishes within them is never replayed, so only its state changes are kept.
+ * finishes within them is never replayed, so only its state changes are encoded.
  */
 public final class MergedDelta {
-  private final ByteWriter section = new ByteWriter();
+  private static final int REFERENCE_BYTES = 8;
+
   private final List<LogEntry> entries = new ArrayList<>();
   private final LongArrayList suspendedIds = new LongArrayList();
   private final LongArrayList omittedIds = new LongArrayList();
-  private int deltaCount;
+  private int sectionType;
+  private int byteCount;
+  private int maxEntryCount;
 
   /** Takes the delta of {@code script}, if it has one. */
   public void addDelta(ScriptInstance script) {
-    if (script.hasDelta()) {
-      int offset = section.size();
-      script.writeDelta(section);
-      if (deltaCount++ > 0) {
-        // The first delta's type byte applies to the whole section.
-        byte[] buffer = section.getBuffer();
-        System.arraycopy(buffer, offset + 1, buffer, offset, section.size() - offset - 1);
-        section.truncate(section.size() - 1);
-      }
+    if (!script.hasDelta()) {
+      return;
+    }
+    int startIndex = entries.size();
+    int type = script.moveDeltaTo(entries);
+    if (byteCount == 0) {
+      // The first delta's type byte applies to the whole section.
+      sectionType = type;
+      byteCount = 1;
+    }
+    for (int index = startIndex; index < entries.size(); index++) {
+      countEntry(entries.get(index));
+    }
+    maxEntryCount = Math.max(maxEntryCount, entries.size());
+  }
+
+  private void countEntry(LogEntry entry) {
+    byteCount += LogEntryCodec.estimateMaxBytes(entry);
+    if (entry instanceof LogEntry.Suspension suspension) {
+      suspendedIds.add(suspension.handlerId());
+    } else if (entry instanceof LogEntry.Finish finish
+        && suspendedIds.contains(finish.handlerId())) {
+      omittedIds.add(finish.handlerId());
     }
   }
 
   /** Returns an upper bound for the length of the section, or 0 if there is no delta. */
   public int getByteCount() {
-    return section.size();
+    return byteCount;
   }
 
   public int getCapacityBytes() {
-    return section.getBuffer().length;
+    return maxEntryCount * REFERENCE_BYTES;
   }
 
   /** Writes one section with all deltas, and removes them. */
   public void moveTo(ByteWriter output) {
-    if (deltaCount > 1) {
-      decodeEntries();
-    }
-    if (omittedIds.isEmpty()) {
-      output.writeRaw(section.getBuffer(), 0, section.size());
-    } else {
-      output.writeRaw(section.getBuffer(), 0, 1);
-      for (int index = 0; index < entries.size(); index++) {
-        LogEntry entry = omitReplayData(entries.get(index));
-        if (entry != null) {
-          LogEntryCodec.writeEntry(output, entry);
-        }
+    output.writeByte(sectionType);
+    for (int index = 0; index < entries.size(); index++) {
+      LogEntry entry = omitReplayData(entries.get(index));
+      if (entry != null) {
+        LogEntryCodec.writeEntry(output, entry);
       }
     }
     clear();
   }
 
   public void clear() {
-    section.truncate(0);
-    deltaCount = 0;
+    byteCount = 0;
     entries.clear();
     suspendedIds.clear();
     omittedIds.clear();
-  }
-
-  private void decodeEntries() {
-    ByteReader input = new ByteReader(section.getBuffer(), 1, section.size() - 1);
-    while (input.hasRemaining()) {
-      LogEntry entry = LogEntryCodec.readEntry(input);
-      entries.add(entry);
-      if (entry instanceof LogEntry.Suspension suspension) {
-        suspendedIds.add(suspension.handlerId());
-      } else if (entry instanceof LogEntry.Finish finish
-          && suspendedIds.contains(finish.handlerId())) {
-        omittedIds.add(finish.handlerId());
-      }
-    }
   }
 
   /** Returns what remains of {@code entry}, or null. */

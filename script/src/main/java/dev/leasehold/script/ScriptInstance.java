@@ -1,5 +1,6 @@
 package dev.leasehold.script;
 
+import dev.leasehold.script.replay.LogEntry;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
@@ -270,6 +271,12 @@ public interface ScriptInstance {
 
   /** Writes one section with everything that changed since the previous call. */
   void writeDelta(ByteWriter output);
+
+  /**
+   * Like {@link #writeDelta}, for a {@link MergedDelta}: adds the section's entries to {@code
+   * entries}, and returns its type byte.
+   */
+  int moveDeltaTo(List<LogEntry> entries);
 
   /**
    * Begins a snapshot of the current state, abandoning an unfinished one. {@link #hasDelta} must be

@@ -322,14 +322,15 @@ public final class AssetLedger implements LedgerView {
 
   /** Returns whether the unwritten changes include one of the inventory or a balance. */
   public boolean hasAssetChanges() {
-    return unwrittenChanges != null
-        && unwrittenChanges.stream()
-            .map(UnwrittenChange::change)
-            .anyMatch(
-                change ->
-                    change instanceof PutItem
-                        || change instanceof RemoveItem
-                        || change instanceof SetBalance);
+    for (int index = 0; index < getSavepoint(); index++) {
+      LedgerChange change = requireNonNull(unwrittenChanges).get(index).change();
+      if (change instanceof PutItem
+          || change instanceof RemoveItem
+          || change instanceof SetBalance) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Writes the changes since the last call, and discards the undo log. */

@@ -1,5 +1,7 @@
 package dev.leasehold.script.engine;
 
+import java.util.List;
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.codec.ByteWriter;
@@ -13,29 +15,36 @@ import org.jspecify.annotations.Nullable;
  * reference in each turn.
  */
 final class DeltaBuffer {
-  private static final int MAX_RETAINED_BYTES = 16 << 10;
+  private static final int MAX_RETAINED_ENTRY_COUNT = 1024;
 
-  private @Nullable ByteWriter writer;
-
-  /** Whether a release offers this buffer to the next instance. */
-  boolean isShared;
+  private List<LogEntry> entries = new ArrayList<>(0);
 
   boolean isEmpty() {
-    return writer == null || writer.size() == 0;
+    return entries.isEmpty();
   }
 
   void appendEntry(LogEntry entry) {
-    if (writer == null) {
-      writer = new ByteWriter();
-    }
-    LogEntryCodec.writeEntry(writer, entry);
+    entries.add(entry);
   }
 
   void moveTo(ByteWriter output) {
-    output.writeRaw(requireNonNull(writer).getBuffer(), 0, writer.size());
-    writer.truncate(0);
-    if (!isShared || writer.getBuffer().length > MAX_RETAINED_BYTES) {
-      writer = null;
+    for (int index = 0; index < entries.size(); index++) {
+      LogEntryCodec.writeEntry(output, entries.get(index));
     }
+    clear();
+  }
+
+  void moveTo(List<LogEntry> target) {
+    for (int index = 0; index < entries.size(); index++) {
+      target.add(entries.get(index));
+    }
+    clear();
+  }
+
+  private void clear() {
+    if (entries.size() > MAX_RETAINED_ENTRY_COUNT) {
+      entries = new ArrayList<>(0);
+    }
+    entries.clear();
   }
 }

@@ -327,10 +327,8 @@ final class GraalRelease implements LoadedRelease {
 
   DeltaBuffer getEmptyDeltaBuffer() {
     if (!deltaBuffer.isEmpty()) {
-      deltaBuffer.isShared = false;
       deltaBuffer = new DeltaBuffer();
     }
-    deltaBuffer.isShared = true;
     return deltaBuffer;
   }
 

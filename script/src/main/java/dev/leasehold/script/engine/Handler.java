@@ -72,17 +72,24 @@ final class Handler {
     replayBytes +=
         step.changes().length
             + (input instanceof StepInput.Resolve resolve ? resolve.result().length : 0L);
-    for (Observation observation : step.observations()) {
-      if (observation instanceof Observation.Rejections rejections) {
-        rejectionMessages = rejections.messages();
-        replayBytes += rejectionMessages.length();
-      } else if (observation instanceof Observation.Generation generation) {
-        generations = Stream.concat(generations.stream(), Stream.of(generation)).toList();
+    for (int index = 0; index < step.observations().size(); index++) {
+      countObservation(step.observations().get(index));
+    }
+  }
+
+  private void countObservation(Observation observation) {
+    if (observation instanceof Observation.Ids ids) {
+      for (int index = 0; index < ids.values().size(); index++) {
+        replayBytes += ids.values().get(index).length();
       }
-      replayBytes +=
-          observation instanceof Observation.Ids ids
-              ? ids.values().stream().mapToLong(String::length).sum()
-              : Long.BYTES;
+      return;
+    }
+    replayBytes += Long.BYTES;
+    if (observation instanceof Observation.Rejections rejections) {
+      rejectionMessages = rejections.messages();
+      replayBytes += rejectionMessages.length();
+    } else if (observation instanceof Observation.Generation generation) {
+      generations = Stream.concat(generations.stream(), Stream.of(generation)).toList();
     }
   }
 

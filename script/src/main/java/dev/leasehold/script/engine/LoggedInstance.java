@@ -900,13 +900,31 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
 
   @Override
   public void writeDelta(ByteWriter output) {
-    output.writeByte(hasLog ? SavedLog.DELTA : SavedLog.FIRST_DELTA);
-    hasLog = true;
+    output.writeByte(getDeltaType());
     if (hasDelta) {
       requireNonNull(delta).moveTo(output);
-      hasDelta = false;
-      hasStateDelta = false;
     }
+    markDeltaWritten();
+  }
+
+  @Override
+  public int moveDeltaTo(List<LogEntry> entries) {
+    int type = getDeltaType();
+    if (hasDelta) {
+      requireNonNull(delta).moveTo(entries);
+    }
+    markDeltaWritten();
+    return type;
+  }
+
+  private int getDeltaType() {
+    return hasLog ? SavedLog.DELTA : SavedLog.FIRST_DELTA;
+  }
+
+  private void markDeltaWritten() {
+    hasLog = true;
+    hasDelta = false;
+    hasStateDelta = false;
   }
 
   @Override

@@ -52,6 +52,12 @@ public final class LogEntryCodec {
   private static final int REJECTIONS = 4;
   private static final int GENERATION = 5;
 
+  /** Exceeds the type bytes, numbers and lengths of any entry. */
+  private static final int MAX_FIXED_BYTES = 64;
+
+  private static final int MAX_NUMERIC_BYTES = 11;
+  private static final int MAX_UTF8_BYTES_PER_CHAR = 3;
+
   private LogEntryCodec() {}
 
   public static void writeEntry(ByteWriter output, LogEntry entry) {
@@ -83,6 +89,44 @@ public final class LogEntryCodec {
     } else {
       writeHeader(output, STATE_VERSION, ((LogEntry.StateVersion) entry).version());
     }
+  }
+
+  /** Returns an upper bound for the length of {@code entry}, without encoding a usual one. */
+  public static int estimateMaxBytes(LogEntry entry) {
+    if (entry instanceof LogEntry.Change change) {
+      return MAX_FIXED_BYTES + change.changes().length;
+    } else if (entry instanceof LogEntry.Finish) {
+      return MAX_FIXED_BYTES;
+    } else if (entry instanceof LogEntry.Suspension suspension) {
+      Invocation invocation = suspension.invocation();
+      return MAX_FIXED_BYTES
+          + suspension.attachment().length
+          + invocation.arguments().length
+          + estimateMaxBytes(invocation.name())
+          + estimateMaxBytes(invocation.caller())
+          + estimateMaxBytes(invocation.callId());
+    } else if (entry instanceof LogEntry.HandlerStep step && isUsualStep(step)) {
+      return MAX_FIXED_BYTES
+          + MAX_NUMERIC_BYTES * step.observations().size()
+          + step.changes().length
+          + (step.input() instanceof StepInput.Resolve resolve ? resolve.result().length : 0);
+    }
+    ByteWriter output = new ByteWriter();
+    writeEntry(output, entry);
+    return output.size();
+  }
+
+  private static int estimateMaxBytes(@Nullable String text) {
+    return text == null ? 0 : MAX_UTF8_BYTES_PER_CHAR * text.length();
+  }
+
+  private static boolean isUsualStep(LogEntry.HandlerStep step) {
+    for (int index = 0; index < step.observations().size(); index++) {
+      if (!(step.observations().get(index) instanceof Observation.Numeric)) {
+        return false;
+      }
+    }
+    return step.input() instanceof StepInput.Start || step.input() instanceof StepInput.Resolve;
   }
 
   public static LogEntry readEntry(ByteReader input) {
