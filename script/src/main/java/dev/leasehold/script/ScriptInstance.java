@@ -1,10 +1,10 @@
 package dev.leasehold.script;
 
-import dev.leasehold.script.replay.LogEntry;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.script.engine.LoggedInstance;
+import dev.leasehold.script.replay.LogEntry;
 import dev.leasehold.script.state.VolatileState;
 import dev.leasehold.script.view.ViewEvaluator;
 import java.util.List;

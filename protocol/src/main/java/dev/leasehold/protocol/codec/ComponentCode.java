@@ -189,8 +189,7 @@ sealed interface ComponentCode {
           _ -> {
             key.emitRead(owner, code.aload(mapSlot));
             value.emitRead(owner, code);
-            code.invokevirtual(
-                    map, "put", describeMethod(Object.class, Object.class, Object.class))
+            code.invokevirtual(map, "put", describeMethod(Object.class, Object.class, Object.class))
                 .pop();
           });
       code.aload(mapSlot).checkcast(CD_Map);

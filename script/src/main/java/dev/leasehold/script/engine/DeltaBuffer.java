@@ -1,13 +1,10 @@
 package dev.leasehold.script.engine;
 
-import java.util.List;
-import java.util.ArrayList;
-import static java.util.Objects.requireNonNull;
-
 import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.script.replay.LogEntry;
 import dev.leasehold.script.replay.LogEntryCodec;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * The entries that an instance has not written yet. The worker writes them at the end of the turn,
