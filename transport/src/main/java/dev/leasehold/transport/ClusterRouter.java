@@ -449,6 +449,8 @@ public final class ClusterRouter implements AutoCloseable {
     /** Includes the pings that were withheld because an earlier one is unanswered. */
     private int unansweredPingCount;
 
+    private long nextPingNanos = loop.getNanoTime();
+
     StoreConnection(String address) {
       this.address = address;
     }
@@ -474,7 +476,10 @@ public final class ClusterRouter implements AutoCloseable {
           connectStores();
           reportStoreChange();
         }
-        case LinkMessage.Pong _ -> unansweredPingCount = 0;
+        case LinkMessage.Pong(int delayMillis) -> {
+          unansweredPingCount = 0;
+          nextPingNanos = loop.getNanoTime() + 1_000_000L * delayMillis;
+        }
         case ReplicaMessage answer ->
             requireNonNull(shardListener).onReplicaMessage(frame.groupId(), answer);
         default -> dispatchFrame(frame);
@@ -505,7 +510,7 @@ public final class ClusterRouter implements AutoCloseable {
     }
 
     private void sendPing(LinkMessage.Ping ping) {
-      if (isAccepted && unansweredPingCount++ == 0) {
+      if (isAccepted && loop.getNanoTime() - nextPingNanos >= 0 && unansweredPingCount++ == 0) {
         Link.create(requireNonNull(connection), 0, 0).send(ping);
       }
     }

@@ -45,11 +45,6 @@ public interface Connection {
     return false;
   }
 
-  /** At a store node, returns the least time between two frames to the peer. */
-  default long getPeriodNanos() {
-    return 0;
-  }
-
   /** Returns the approximate size of the frames that wait in this process. */
   long getUnsentBytes();
 

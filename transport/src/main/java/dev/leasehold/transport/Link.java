@@ -31,11 +31,6 @@ public interface Link {
     return 0;
   }
 
-  /** See {@link Connection#getPeriodNanos}. */
-  default long getPeriodNanos() {
-    return 0;
-  }
-
   /** See {@link Connection#isPeerCongested}. */
   default boolean isPeerCongested() {
     return false;

@@ -73,6 +73,7 @@ public sealed interface LinkMessage extends Message {
     public static final long MAX_INTERVAL_NANOS = 250_000_000L;
   }
 
+  /** The next {@link Ping} may wait {@code delayMillis} longer than usual. */
   @Tag(8)
-  record Pong() implements LinkMessage {}
+  record Pong(int delayMillis) implements LinkMessage {}
 }

@@ -27,9 +27,13 @@ public sealed interface ShardRequest {
   @Tag(0)
   record GetStatus() implements ShardRequest {}
 
-  /** Answered with {@link ShardResponse.Workers}, without confirming the leader. */
+  /**
+   * Answered with {@link ShardResponse.Workers}, without confirming the leader.
+   *
+   * @param includesNames false asks for the counts alone, which may be 100 ms old
+   */
   @Tag(110)
-  record ListWorkers() implements ShardRequest {}
+  record ListWorkers(boolean includesNames) implements ShardRequest {}
 
   /** Answered with {@link ShardResponse.Done} once these or newer settings are committed. */
   @Tag(1)

@@ -314,7 +314,8 @@ final class ShardController {
 
   /** Returns the number of workers that can take objects, or -1 if the shard does not answer. */
   private CompletableFuture<Integer> countWorkers(int shardId) {
-    return ShardQueries.askShard(router, shardId, new ShardRequest.ListWorkers())
+    return ShardQueries.askShard(
+            router, shardId, new ShardRequest.ListWorkers(/* includesNames= */ true))
         .thenApply(
             response ->
                 response instanceof ShardResponse.Workers workers

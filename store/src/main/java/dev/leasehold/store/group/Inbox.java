@@ -19,6 +19,7 @@ final class Inbox {
   private final Queue<Entry> entries = new MpscUnboundedArrayQueue<>(1024);
   private final AtomicBoolean isScheduled = new AtomicBoolean();
   private final Runnable drainTask = this::runGroup;
+  private final Runnable wakeUpTask = this::scheduleRemaining;
 
   /** In the middle of an array, so that its cache line has nothing that socket threads read. */
   private final long[] sink = new long[16];
@@ -32,9 +33,30 @@ final class Inbox {
 
   /** Callable from any thread. */
   void addTask(Runnable action, @Nullable PreparedTask prepared) {
+    addEntry(action, prepared);
+    scheduleGroup();
+  }
+
+  /**
+   * As {@link #addTask(Runnable, PreparedTask)}, but wakes the loop only when {@code currentLoop}
+   * has read all its sockets, so that their frames share one wake-up.
+   */
+  void addTask(Runnable action, @Nullable PreparedTask prepared, EventLoop currentLoop) {
+    addEntry(action, prepared);
+    if (!isScheduled.get()) {
+      currentLoop.execute(wakeUpTask);
+    }
+  }
+
+  private void addEntry(Runnable action, @Nullable PreparedTask prepared) {
     entries.add(
         new Entry(action, prepared, prepared == null ? Prefetch.NO_OBJECTS : prepared.references));
-    scheduleGroup();
+  }
+
+  private void scheduleRemaining() {
+    if (!entries.isEmpty()) {
+      scheduleGroup();
+    }
   }
 
   private void scheduleGroup() {
@@ -65,9 +87,7 @@ final class Inbox {
   private void finishGroup(List<Entry> remaining) {
     if (remaining.isEmpty()) {
       isScheduled.set(false);
-      if (!entries.isEmpty()) {
-        scheduleGroup();
-      }
+      scheduleRemaining();
       return;
     }
     remaining.forEach(entry -> loop.execute(entry.action()));

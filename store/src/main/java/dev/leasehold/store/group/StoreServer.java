@@ -133,8 +133,9 @@ public final class StoreServer {
         Frame frame = Frame.CODEC.decode(bytes);
         GroupHost group = groups.get(frame.groupId());
         if (frame.message() instanceof LinkMessage.Ping ping) {
-          pings.addPing(ping, loop.getNanoTime());
-          Link.create(connection, 0, 0).send(new LinkMessage.Pong());
+          boolean usesLocalShard = ping.shardIds().stream().anyMatch(groups::containsKey);
+          Link.create(connection, 0, 0)
+              .send(pings.answerPing(ping, usesLocalShard, loop.getNanoTime()));
         } else if (group != null) {
           group.receiveFrame(connection, loop, frame, inputBudget, bytes.length);
         } else if (frame.message() instanceof ReplicaMessage.ReadLogs request) {

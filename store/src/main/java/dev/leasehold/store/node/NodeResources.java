@@ -6,6 +6,7 @@ import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.store.storage.DatabaseOptions;
 import dev.leasehold.transport.netty.NettyEventLoop;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -28,6 +29,9 @@ public final class NodeResources implements AutoCloseable {
 
   /** This many parse and encode more than a sequencer can apply. */
   private static final int CLIENT_LOOPS_PER_SHARD = 6;
+
+  /** A wake-up that is this rare costs little beside the frames that it handles. */
+  private static final Duration MAX_CLIENT_WAKE_UP_INTERVAL = Duration.ofMillis(5);
 
   private static final int SEQUENCER_NICE_VALUE = -10;
 
@@ -97,7 +101,13 @@ public final class NodeResources implements AutoCloseable {
     controlLoop = new NettyEventLoop("store-control", errorHandler);
     clientLoops =
         IntStream.range(0, Math.clamp(processorCount / 2, 1, CLIENT_LOOPS_PER_SHARD * shardCount))
-            .mapToObj(index -> new NettyEventLoop("store-clients-" + index, clientErrorHandler))
+            .mapToObj(
+                index ->
+                    new NettyEventLoop(
+                        "store-clients-" + index,
+                        MAX_CLIENT_WAKE_UP_INTERVAL,
+                        /* stackBytes= */ 0,
+                        clientErrorHandler))
             .toList();
     // Every message to another shard waits for one of these threads, as it does for the sequencer.
     channelLoops =

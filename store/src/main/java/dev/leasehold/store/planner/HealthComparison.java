@@ -49,6 +49,11 @@ public final class HealthComparison {
       return scoreNanos >= SLOW_SCORE_NANOS;
     }
 
+    /** Returns whether a recent round trip was late. */
+    public boolean isSuspect() {
+      return isSlow || scoreNanos > 0;
+    }
+
     public long getMeanNanos() {
       return meanNanos;
     }

@@ -13,9 +13,6 @@ public final class ClockedAcceptor extends ClockedEndpoint {
 
   private static final long PERMIT_RETRY_NANOS = 20_000_000;
 
-  /** Frames fall due at this many instants per period, so that one wake-up serves several. */
-  private static final int TIMER_SLOTS_PER_PERIOD = 16;
-
   /** The least round trip is forgotten at 1 ms in this many, in case the route has changed. */
   private static final int MINIMUM_DRIFT_DIVISOR = 100_000;
 
@@ -24,7 +21,6 @@ public final class ClockedAcceptor extends ClockedEndpoint {
   private long dueNanos;
   private long minRoundTripNanos = Long.MAX_VALUE / 2;
   private long receiveNanos;
-  private volatile long periodNanos;
 
   // A client that holds back its output for a stalled shard needs a frame to learn of the end.
   private boolean isRefreshScheduled;
@@ -36,11 +32,6 @@ public final class ClockedAcceptor extends ClockedEndpoint {
     this.clock = clock.new Client();
     dueNanos = loop.getNanoTime();
     receiveNanos = dueNanos;
-  }
-
-  @Override
-  public long getPeriodNanos() {
-    return periodNanos;
   }
 
   @Override
@@ -59,10 +50,10 @@ public final class ClockedAcceptor extends ClockedEndpoint {
           Math.min(
               roundTripNanos,
               minRoundTripNanos + (nowNanos - receiveNanos) / MINIMUM_DRIFT_DIVISOR);
-      // A client's long task shows no queue on the way to the sequencer.
+      // Neither a client's long task nor the wait for a slot shows a queue.
+      long idleNanos = 1000L * header.inputDelayMicros() + clock.getSlotNanos() / 2;
       clock.countReceivedFrame(
-          Math.max(minRoundTripNanos, roundTripNanos - 1000L * header.inputDelayMicros()),
-          minRoundTripNanos);
+          Math.max(minRoundTripNanos, roundTripNanos - idleNanos), minRoundTripNanos);
     }
     receiveNanos = nowNanos;
   }
@@ -89,7 +80,7 @@ public final class ClockedAcceptor extends ClockedEndpoint {
 
   private void sendDueFrame(long nowNanos) {
     collectMessages(_ -> false);
-    periodNanos = clock.countSentFrame(nowNanos);
+    long periodNanos = clock.shortenPeriod(clock.countSentFrame(nowNanos), getMessageBytes());
     boolean hasPermit = clock.hasPermit();
     long stalledShards = clock.getStalledShards();
     isRefreshDue = false;
@@ -109,7 +100,8 @@ public final class ClockedAcceptor extends ClockedEndpoint {
                 stalledShards,
                 count));
     owedPermitCount = hasPermit ? Math.max(0, owedPermitCount - 1) : owedPermitCount;
-    long slotNanos = Long.highestOneBit(1 + periodNanos / TIMER_SLOTS_PER_PERIOD);
+    long slotNanos = clock.getSlotNanos();
+    loop.suggestWakeUpInterval(slotNanos - 1);
     dueNanos =
         (nowNanos + (hasPermit ? periodNanos : Math.max(periodNanos, PERMIT_RETRY_NANOS)))
             & -slotNanos;

@@ -135,6 +135,10 @@ abstract class ClockedEndpoint implements Connection, Connection.Listener {
     requireNonNull(socket).close();
   }
 
+  final synchronized long getMessageBytes() {
+    return messageBytes;
+  }
+
   final boolean isClosed() {
     return isClosed;
   }

@@ -36,6 +36,9 @@ public final class FrameClock {
   /** A connection uses the shards to which it has sent a message in its last two such intervals. */
   private static final long ACTIVITY_INTERVAL_NANOS = 1_000_000_000;
 
+  /** A period has between this many slots and twice as many. */
+  private static final int MIN_SLOTS_PER_PERIOD = 4;
+
   private final LongSupplier nanoClock;
   private final AtomicReferenceArray<@Nullable ShardPace> paces =
       new AtomicReferenceArray<>(Frame.MAX_SHARD_COUNT);
@@ -55,6 +58,7 @@ public final class FrameClock {
   private volatile long ledShards;
   private volatile long congestedShards;
   private volatile long stalledShards;
+  private volatile long slotNanos = 1;
 
   public FrameClock(LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
@@ -129,6 +133,7 @@ public final class FrameClock {
     long led = 0;
     long congested = 0;
     long stalled = 0;
+    long minPeriodNanos = Long.MAX_VALUE;
     for (int shardId = 0; shardId < paces.length(); shardId++) {
       ShardPace pace = paces.get(shardId);
       if (pace != null) {
@@ -139,8 +144,12 @@ public final class FrameClock {
         led |= pace.isLed() ? 1L << shardId : 0;
         congested |= pace.isCongested() ? 1L << shardId : 0;
         stalled |= pace.isStalled() ? 1L << shardId : 0;
+        if (pace.isLed()) {
+          minPeriodNanos = Math.min(minPeriodNanos, pace.getPeriodNanos());
+        }
       }
     }
+    slotNanos = led == 0 ? 1 : Long.highestOneBit(1 + minPeriodNanos / MIN_SLOTS_PER_PERIOD);
     ledShards = led;
     congestedShards = congested;
     stalledShards = stalled;
@@ -153,6 +162,7 @@ public final class FrameClock {
     private long currentShards;
     private long previousShards;
     private long everUsedShards;
+    private double meanFrameBytes;
 
     void countMessage(int groupId) {
       if (groupId < 0 || groupId >= paces.length()) {
@@ -200,6 +210,32 @@ public final class FrameClock {
       sentCount.increment();
       recordDuration(periods, periodNanos);
       return periodNanos;
+    }
+
+    /**
+     * Returns the part of {@code periodNanos} that follows a frame of {@code byteCount} bytes. The
+     * total wait of all messages is least, for a given number of frames, if each connection's
+     * period is inversely proportional to the size of its frames.
+     */
+    long shortenPeriod(long periodNanos, long byteCount) {
+      meanFrameBytes += (byteCount - meanFrameBytes) / ShardPace.SMOOTHING_DIVISOR;
+      long shortenedNanos = 0;
+      long shards = getUsedShards();
+      do {
+        ShardPace pace = getFirstPace(shards);
+        pace.countSentBytes(byteCount);
+        shortenedNanos = Math.max(shortenedNanos, pace.shortenPeriod(periodNanos, meanFrameBytes));
+        shards &= shards - 1;
+      } while (shards != 0);
+      return shortenedNanos;
+    }
+
+    /**
+     * Returns the interval at which a socket thread reads all its sockets and sends the frames that
+     * are due. It is a power of two, so that the slots of different periods coincide.
+     */
+    long getSlotNanos() {
+      return slotNanos;
     }
 
     /** Returns false if every shard that the connection uses is stalled. */

@@ -8,6 +8,9 @@ import java.util.function.LongSupplier;
 
 /** The {@link FrameClock}'s period for the connections that use one shard. Thread-safe. */
 final class ShardPace {
+  /** A new sample has this part of the weight in a mean frame size. */
+  static final int SMOOTHING_DIVISOR = 8;
+
   /** Up to this rate, frames cost too little to be delayed. */
   private static final int IDLE_FRAMES_PER_SECOND = 4_000;
 
@@ -54,6 +57,7 @@ final class ShardPace {
   private final Executor sequencer;
   private final BooleanSupplier isLeading;
   private final LongAdder sentCount = new LongAdder();
+  private final LongAdder sentBytes = new LongAdder();
 
   /** The number of round trips with a high queueing delay, minus the number of the others. */
   private final LongAdder delayBalance = new LongAdder();
@@ -72,6 +76,7 @@ final class ShardPace {
 
   private volatile long periodNanos;
   private volatile double periodPerDelay = 1;
+  private volatile double meanFrameBytes;
   private volatile long probeDelayNanos;
   private volatile boolean isProbeWaiting;
   private volatile QueueLevel queueLevel = QueueLevel.SHORT;
@@ -116,6 +121,19 @@ final class ShardPace {
     sentCount.increment();
   }
 
+  void countSentBytes(long byteCount) {
+    sentBytes.add(byteCount);
+  }
+
+  /** See {@link FrameClock.Client#shortenPeriod}. It does not undo the period of contention. */
+  long shortenPeriod(long fullNanos, double frameBytes) {
+    return frameBytes <= meanFrameBytes
+        ? fullNanos
+        : Math.max(
+            Math.min(fullNanos, CONTENDED_PERIOD_NANOS),
+            (long) (fullNanos * meanFrameBytes / frameBytes));
+  }
+
   /** {@code delayNanos} is the part of a round trip above the least one of its connection. */
   void countRoundTrip(long delayNanos) {
     delayBalance.add(periodPerDelay * delayNanos > periodNanos ? 1 : -1);
@@ -153,8 +171,13 @@ final class ShardPace {
             : isCongested ? QueueLevel.CONGESTED : QueueLevel.SHORT;
     boolean isDelayed = delayBalance.sumThenReset() > 0 || sequencerDelayNanos > periodNanos;
     boolean isContended = contentionBalance.sumThenReset() > 0;
-    boolean isBusy =
-        sentCount.sumThenReset() * 1e9 > (double) IDLE_FRAMES_PER_SECOND * elapsedNanos;
+    long frameCount = sentCount.sumThenReset();
+    boolean isBusy = frameCount * 1e9 > (double) IDLE_FRAMES_PER_SECOND * elapsedNanos;
+    if (frameCount > 0) {
+      double meanBytes = meanFrameBytes;
+      double latestBytes = (double) sentBytes.sumThenReset() / frameCount;
+      meanFrameBytes = meanBytes + (latestBytes - meanBytes) / SMOOTHING_DIVISOR;
+    }
     long period = periodNanos;
     // A step takes effect a period later, so a long period would oscillate with steps in
     // proportion.

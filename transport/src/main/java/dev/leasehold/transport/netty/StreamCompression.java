@@ -24,6 +24,12 @@ final class StreamCompression extends ChannelDuplexHandler {
   /** A store node has a window for each worker, and they should fit its cache. */
   private static final int WINDOW_LOG = 15;
 
+  /**
+   * A negative level builds no Huffman table for a frame. Against level 1, that saves a third of
+   * the time for a tenth more bytes.
+   */
+  private static final int LEVEL = -1;
+
   private static final int HASH_LOG = 12;
   private static final int MAX_OUTPUT_BYTES = 64 << 10;
   private static final int MIN_OUTPUT_BYTES = 256;
@@ -76,7 +82,7 @@ final class StreamCompression extends ChannelDuplexHandler {
 
   private static ZstdCompressCtx createCompressor() {
     return new ZstdCompressCtx()
-        .setLevel(1)
+        .setLevel(LEVEL)
         .setWindowLog(WINDOW_LOG)
         .setHashLog(HASH_LOG)
         .setMinMatch(5);

@@ -27,7 +27,12 @@ import org.slf4j.LoggerFactory;
  */
 public final class CellMembership {
   private static final Logger LOGGER = LoggerFactory.getLogger(CellMembership.class);
-  private static final long POLL_INTERVAL_NANOS = 200_000_000L;
+
+  // A leader gets about 250 polls a second from a large cell.
+  private static final long MIN_POLL_INTERVAL_NANOS = 200_000_000L;
+  private static final long MAX_POLL_INTERVAL_NANOS = 800_000_000L;
+  private static final long POLL_INTERVAL_NANOS_PER_WORKER = 4_000_000;
+
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
 
   /** A worker whose own shards have not answered for this long asks all shards. */
@@ -113,7 +118,13 @@ public final class CellMembership {
     if (renewer.isClosed()) {
       return;
     }
-    loop.schedule(POLL_INTERVAL_NANOS, this::pollShards);
+    int cellSize = assignedShardIds.isEmpty() ? 0 : getCell(assignedShardIds.getFirst()).size();
+    loop.schedule(
+        Math.clamp(
+            cellSize * POLL_INTERVAL_NANOS_PER_WORKER,
+            MIN_POLL_INTERVAL_NANOS,
+            MAX_POLL_INTERVAL_NANOS),
+        this::pollShards);
     List<Integer> served = List.copyOf(servedShardIds);
     boolean needsReports = served.size() < allShardIds.size();
     answerNanos = needsReports ? answerNanos : loop.getNanoTime();
@@ -133,7 +144,8 @@ public final class CellMembership {
           || (needsReports && shardId == served.get(Math.floorMod(pollCount, served.size())))) {
         renewer
             .getRouter()
-            .sendShardRequest(shardId, new ShardRequest.ListWorkers(), POLL_TIMEOUT)
+            .sendShardRequest(
+                shardId, new ShardRequest.ListWorkers(/* includesNames= */ mayLeave), POLL_TIMEOUT)
             .thenAccept(
                 response ->
                     loop.execute(() -> acceptReport(shardId, (ShardResponse.Workers) response)));

@@ -108,10 +108,6 @@ final class LinkWriter implements FrameSource {
     return !wasRequested;
   }
 
-  long getPeriodNanos() {
-    return link.getPeriodNanos();
-  }
-
   void requestFrame() {
     link.requestFrame(this);
   }

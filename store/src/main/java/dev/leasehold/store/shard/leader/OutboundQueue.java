@@ -20,14 +20,6 @@ import org.jspecify.annotations.Nullable;
 final class OutboundQueue extends LeaderTerm.BufferedOutput {
   private static final int CHUNK_SIZE = 64;
 
-  /**
-   * A socket thread that has taken this many items at once polls twice per frame period, and the
-   * sequencer need not wake it.
-   */
-  private static final int MIN_POLLING_ITEM_COUNT = 16;
-
-  private static final long MAX_POLL_INTERVAL_NANOS = 1_000_000;
-
   private final Consumer<OutboundQueue> requestFlush;
   private final Reader reader;
   private final OutputBudget budget;
@@ -92,11 +84,7 @@ final class OutboundQueue extends LeaderTerm.BufferedOutput {
     private volatile boolean isClosed;
     private Chunk firstChunk;
     private long takenCount;
-    private long polledCount;
     private boolean isTaking;
-
-    /** The frame period of a link that has recently had an item. */
-    private long periodNanos;
 
     Reader(EventLoop loop, Chunk firstChunk) {
       this.loop = loop;
@@ -112,12 +100,6 @@ final class OutboundQueue extends LeaderTerm.BufferedOutput {
 
     private void pollItems() {
       takeItems();
-      boolean isBusy = takenCount - polledCount >= MIN_POLLING_ITEM_COUNT;
-      polledCount = takenCount;
-      if (isBusy && periodNanos > 0) {
-        loop.schedule(Math.min(periodNanos / 2, MAX_POLL_INTERVAL_NANOS), pollTask);
-        return;
-      }
       Arrays.fill(firstChunk.references, 0, 2 * ((int) takenCount & (CHUNK_SIZE - 1)), null);
       isScheduled.set(false);
       if (takenCount < publishedCount) {
@@ -155,7 +137,6 @@ final class OutboundQueue extends LeaderTerm.BufferedOutput {
       firstChunk = chunk;
       takenCount = end;
       for (LinkWriter writer : startedWriters) {
-        periodNanos = writer.getPeriodNanos();
         writer.requestFrame();
       }
       isTaking = false;

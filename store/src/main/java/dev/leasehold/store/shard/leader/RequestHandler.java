@@ -93,7 +93,8 @@ final class RequestHandler {
   private void dispatchRequest(ShardRequest request, Consumer<ShardResponse> callback) {
     switch (request) {
       case ShardRequest.GetStatus _ -> readState(this::getStatus, callback);
-      case ShardRequest.ListWorkers _ -> callback.accept(reports.listWorkers());
+      case ShardRequest.ListWorkers(boolean includesNames) ->
+          callback.accept(reports.listWorkers(includesNames));
       case ShardRequest.ListObjects list ->
           proposer.confirmLeadership(
               () -> new ObjectLister(term, state.objects, list, callback).start());

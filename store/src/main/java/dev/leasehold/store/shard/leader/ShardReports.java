@@ -42,6 +42,9 @@ final class ShardReports {
   /** Whether a report since the previous warning has said so. */
   private boolean isRemoteDiskSpaceLow;
 
+  /** As of the latest check. Every worker of the cell polls it. */
+  private int workerCount;
+
   ShardReports(
       LeaderTerm term,
       ShardState state,
@@ -55,6 +58,7 @@ final class ShardReports {
     this.sessions = sessions;
     this.attached = attached;
     this.isDiskSpaceLow = isDiskSpaceLow;
+    workerCount = countWorkers();
     term.scheduleRepeating(CHECK_INTERVAL_MILLIS, () -> sendReports(/* repeatsUnchanged= */ false));
     term.scheduleRepeating(
         REPEAT_INTERVAL_MILLIS,
@@ -75,15 +79,19 @@ final class ShardReports {
     isRemoteDiskSpaceLow |= report.isDiskSpaceLow();
   }
 
-  ShardResponse.Workers listWorkers() {
+  ShardResponse.Workers listWorkers(boolean includesNames) {
     long nowNanos = term.loop.getNanoTime();
     receivedReports
         .values()
         .removeIf(
             report ->
                 nowNanos - report.receiveNanos() > TimeUnit.MILLISECONDS.toNanos(VALIDITY_MILLIS));
-    Map<Integer, Integer> counts = new TreeMap<>(Map.of(term.shardId, countWorkers()));
+    Map<Integer, Integer> counts =
+        new TreeMap<>(Map.of(term.shardId, includesNames ? countWorkers() : workerCount));
     receivedReports.forEach((shardId, report) -> counts.put(shardId, report.workerCount()));
+    if (!includesNames) {
+      return new ShardResponse.Workers(List.of(), counts);
+    }
     return new ShardResponse.Workers(
         attached.listSessions().stream()
             .filter(session -> session.isAvailable() && session.hasCredit())
@@ -107,7 +115,7 @@ final class ShardReports {
 
   private void sendReports(boolean repeatsUnchanged) {
     List<Integer> shardIds = term.getShardMap().getShardIds();
-    int workerCount = shardIds.size() == 1 ? 0 : countWorkers();
+    workerCount = countWorkers();
     for (int shardId : shardIds) {
       Link link = shardId == term.shardId ? null : sender.findLink(shardId);
       if (link == null) {

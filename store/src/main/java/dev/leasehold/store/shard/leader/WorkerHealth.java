@@ -30,6 +30,12 @@ final class WorkerHealth {
   private static final long MIN_INTERVAL_NANOS = 100_000_000;
   private static final long INTERVAL_NANOS_PER_WORKER = 400_000;
 
+  /**
+   * A round probes about this many workers in turn, and all suspects. Each probe costs the leader
+   * three packets, and its other traffic waits behind those of a round.
+   */
+  private static final int PROBES_PER_ROUND = 50;
+
   // Few probes meet few losses. After one that may have met a loss, many follow in quick
   // succession.
   private static final long MIN_RETRANSMISSION_NANOS = 190_000_000;
@@ -187,9 +193,14 @@ final class WorkerHealth {
       }
     }
     Map<HealthComparison.Health, Worker> compared = new LinkedHashMap<>();
+    int stride = Math.ceilDiv(workers.size(), PROBES_PER_ROUND);
+    int position = roundCount;
     for (Worker worker : workers.values()) {
+      boolean isInTurn = Math.floorMod(position++, stride) == 0;
       if (!worker.sessions.isEmpty()) {
-        sendProbe(worker);
+        if (isInTurn || worker.isProbeOpen || worker.health.isSuspect()) {
+          sendProbe(worker);
+        }
         // A silent worker is no peer; its leases expire. One on a slow link is silent at times.
         if (worker.isResponsive() || worker.health.isLate() || worker.health.isSlow()) {
           compared.put(worker.health, worker);

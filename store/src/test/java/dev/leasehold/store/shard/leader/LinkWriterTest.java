@@ -32,7 +32,6 @@ class LinkWriterTest {
   private Executor socketThread = frameTasks::add;
   private Runnable sendListener = () -> {};
   private long unsentBytes;
-  private long periodNanos = 2_000_000;
   private boolean isClosed;
   private final Link socketLink =
       new Link() {
@@ -50,11 +49,6 @@ class LinkWriterTest {
         @Override
         public long getUnsentBytes() {
           return unsentBytes;
-        }
-
-        @Override
-        public long getPeriodNanos() {
-          return periodNanos;
         }
 
         @Override
@@ -117,28 +111,14 @@ class LinkWriterTest {
   }
 
   @Test
-  void busyThreadPollsUntilTheQueueIsIdle() {
+  void busyThreadTakesLaterItemsWithoutATimer() {
     IntStream.range(0, 100).forEach(id -> sendResponse(id, 0));
     queue.flush();
     writeFrame();
     sendResponse(100, 0);
     queue.flush();
-    assertThat(frameTasks).isEmpty();
-    inlineLoop.timers.removeFirst().run();
     writeFrame();
     assertThat(inlineLoop.timers).isEmpty();
-    assertThat(listResponseCounts()).containsExactly(100, 1);
-  }
-
-  @Test
-  void busyThreadSetsNoTimerWithoutAFramePeriod() {
-    periodNanos = 0;
-    IntStream.range(0, 100).forEach(id -> sendResponse(id, 0));
-    queue.flush();
-    writeFrame();
-    sendResponse(100, 0);
-    queue.flush();
-    writeFrame();
     assertThat(listResponseCounts()).containsExactly(100, 1);
   }
 
