@@ -52,4 +52,3 @@ Models that read or tested the code reported these suspicions. A lead that prove
 - By reading, `promote` of a lost canary's copy lacks the refusal that `rollback` has, and an edit to a lower `stateVersion` can reach the newer scripts while its migration waits.
 - By reading, a replaced machine that boots while its replacement is paused takes the name, which counts as a restart of that node.
 - By reading, the first of two overlapping `advanceTime` calls that skip ticks resumes them for the other.
-- By two readings, an item that `object restore` revives can record an old holder. It takes two settlements that are still in transit to the item from before its destruction: the revival's `moveCount` is one above the item's own, so the second exceeds it. The inventories stay correct.

@@ -339,13 +339,18 @@ final class Participant {
     for (DecidedMove decided : settlement.moves()) {
       Move move = decided.move();
       if (objectId.equals(move.item())) {
-        ledger.recordMove(
-            new MoveRecord(
-                decided.moveCount(),
-                move.from(),
-                requireNonNull(move.to()),
-                id.toString(),
-                settlement.timeMillis()));
+        if (move.to() == null) {
+          // A revival must get a higher move count than the moves that are still in transit.
+          ledger.advanceHolder(requireNonNull(move.from()), decided.moveCount() - 1);
+        } else {
+          ledger.recordMove(
+              new MoveRecord(
+                  decided.moveCount(),
+                  move.from(),
+                  move.to(),
+                  id.toString(),
+                  settlement.timeMillis()));
+        }
         continue;
       }
       Hook hook = objectId.equals(move.from()) ? Hook.ON_GIVEN : Hook.ON_RECEIVED;

@@ -239,10 +239,8 @@ final class Plans {
                 whole.id(), whole.timeMillis(), new ArrayList<>(1), new ArrayList<>(1));
     for (DecidedMove decided : whole.moves()) {
       Move move = decided.move();
-      if (move.from() != null && move.to() != null) {
-        shares.computeIfAbsent(move.item(), createShare).moves().add(decided);
-      }
       if (move.from() != null) {
+        shares.computeIfAbsent(move.item(), createShare).moves().add(decided);
         shares.computeIfAbsent(move.from(), createShare).moves().add(decided);
       }
       if (move.to() != null) {

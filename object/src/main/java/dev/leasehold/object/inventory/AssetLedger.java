@@ -106,6 +106,13 @@ public final class AssetLedger implements LedgerView {
     recordChange(new SetHolder(initialHolder, initialMoveCount), new SetHolder(holder, moveCount));
   }
 
+  /** Anticipates moves whose records have not arrived. This cannot be undone. */
+  public void advanceHolder(String latestHolder, long latestMoveCount) {
+    if (latestMoveCount > moveCount) {
+      recordChange(new SetHolder(latestHolder, latestMoveCount), null);
+    }
+  }
+
   public void clearHolder() {
     recordChange(new SetHolder(null, 0), new SetHolder(holder, moveCount));
   }

@@ -63,6 +63,7 @@ class ObjectRestoreTest {
           mintInPlan: (ctx, to) => ctx.exchange(() => ({ calls: [{ object: to, method: "mint", args: 3 }] })),
           create: (ctx, item) => ctx.create(item, {}, { holder: ctx.id }),
           give: (ctx, { item, to }) => ctx.exchange(() => ({ moves: [{ item, from: ctx.id, to }] })),
+          move: (ctx, move) => ctx.exchange(() => ({ moves: [move] })),
           pay: (ctx, { amount, to }) =>
             ctx.exchange(() => ({ transfers: [{ currency: "gold", amount, from: ctx.id, to }] })),
           destroy: (ctx) => ctx.destroy(),
@@ -377,6 +378,56 @@ class ObjectRestoreTest {
               false));
       cluster.scheduler.runFor(random.nextLong(2 * Scheduler.MILLISECOND));
     }
+  }
+
+  @Test
+  void revivedItemIgnoresMovesThatWereInTransitAtItsDestruction() throws Exception {
+    List<String> brokers = listObjectIds(0, 2);
+    List<String> holders = listObjectIds(1, 3);
+    String item = listObjectIds(2, 1).getFirst();
+    holders.forEach(holder -> callMethod(holder, "mint", "1"));
+    brokers.forEach(broker -> callMethod(broker, "mint", "1"));
+    callMethod(holders.getFirst(), "create", "'" + item + "'");
+    while (cluster.shards.stream().map(SimulatedGroup::findLeaderName).distinct().count() < 3) {
+      cluster.pickRandom(cluster.shards).deposeLeader(Scheduler.MILLISECOND);
+      cluster.runFor(Duration.ofSeconds(1));
+    }
+    archiveCut();
+    var partition =
+        List.of(
+            new SimulatedNetwork.Direction(
+                cluster.shards.get(0).findLeaderName(), cluster.shards.get(2).findLeaderName()));
+    cluster.network.block(partition);
+    for (int index = 0; index < 2; index++) {
+      var _ =
+          cluster.submitCall(
+              brokers.get(index),
+              "move",
+              "{\"item\":\"%s\",\"from\":\"%s\",\"to\":\"%s\"}"
+                  .formatted(item, holders.get(index), holders.get(index + 1)));
+      cluster.runFor(Duration.ofMillis(300));
+    }
+    callMethod(holders.getLast(), "trade", "{'destroys':true}");
+
+    // A restore whose initiator is on shard 0 waits for the partition's end.
+    cluster.scheduler.schedule(Scheduler.SECOND, () -> cluster.network.unblock(partition));
+    long startMicros = cluster.getTimeMicros();
+    restoreObjects(Set.of(), false, holders.getFirst());
+    assertThat(cluster.getTimeMicros() - startMicros)
+        .as("it precedes the moves")
+        .isLessThan(1_000_000);
+
+    checkAuditAndLedger();
+    assertThat(readCustody(item).getHolder()).isEqualTo(holders.getFirst());
+    assertThat(readCustody(item).getMoveCount()).isEqualTo(3);
+  }
+
+  private static List<String> listObjectIds(int shardId, int count) {
+    return IntStream.iterate(0, index -> index + 1)
+        .mapToObj(index -> "box/" + index)
+        .filter(id -> SHARD_MAP.getShardId(id) == shardId)
+        .limit(count)
+        .toList();
   }
 
   private SimulatedCluster createCluster(long seed) {
