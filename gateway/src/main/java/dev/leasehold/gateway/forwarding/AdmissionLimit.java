@@ -2,9 +2,10 @@ package dev.leasehold.gateway.forwarding;
 
 import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.object.ObjectRequest;
+import dev.leasehold.protocol.shard.ChainRoot;
 import dev.leasehold.protocol.shard.GatewayMessage.CallMode;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -16,22 +17,30 @@ final class AdmissionLimit {
   /** A function is no longer limited after this long without overload or a refusal. */
   private static final long RECOVERY_NANOS = 3_000_000_000L;
 
-  private record FunctionName(String type, String method) {}
+  private record FunctionName(String type, String method, boolean isQuery) {
+    FunctionLoad createLoad() {
+      var root = new ChainRoot(type + '/', ChainRoot.hashMethod(method));
+      return new FunctionLoad(isQuery ? List.of(root, ChainRoot.QUERIES) : List.of(root));
+    }
+  }
+
+  private final int shardId;
+  private final ReportedQueues queues;
 
   private final Map<FunctionName, FunctionLoad> loads = new HashMap<>();
 
   /** Clients choose the names in these calls, so they must not become keys of {@link #loads}. */
-  private final FunctionLoad lookups = new FunctionLoad();
+  private final FunctionLoad lookups = new FunctionLoad(List.of());
 
-  private final FunctionLoad operatorRequests = new FunctionLoad();
+  private final FunctionLoad operatorRequests = new FunctionLoad(List.of());
 
   /** The limited functions, with the time of their latest overload or refusal. */
   private final Map<FunctionLoad, Long> limited = new HashMap<>();
 
-  /** By caller, the unanswered calls that arrived while their function was limited. */
-  private final Object2IntOpenHashMap<String> callCountsByCaller = new Object2IntOpenHashMap<>();
+  /** Counts the calls that arrived while their function was limited. */
+  private final SequentialCallers callers = new SequentialCallers();
 
-  private CongestionWindow window = new CongestionWindow();
+  private CongestionWindow window = new CongestionWindow(0);
 
   /** The sum of the call counts of {@link #limited}. */
   private int limitedCallCount;
@@ -39,7 +48,10 @@ final class AdmissionLimit {
   /** No entry of {@link #limited} expires before this time. */
   private long nextExpiryNanos;
 
-  private long loopDelayNanos;
+  AdmissionLimit(int shardId, ReportedQueues queues) {
+    this.shardId = shardId;
+    this.queues = queues;
+  }
 
   FunctionLoad findLoad(Call call, CallPlan plan) {
     if (plan.mode() == CallMode.LOOKUP) {
@@ -54,23 +66,24 @@ final class AdmissionLimit {
     return function == null
         ? operatorRequests
         : loads.computeIfAbsent(
-            new FunctionName(ObjectIds.getType(call.objectId()), function),
-            _ -> new FunctionLoad());
+            new FunctionName(
+                ObjectIds.getType(call.objectId()), function, plan.mode() == CallMode.READ),
+            FunctionName::createLoad);
   }
 
   /** Returns whether {@code call} may be forwarded, and otherwise counts its refusal. */
   boolean admitCall(ForwardedCall call, long nowNanos) {
     removeExpiredLimits(nowNanos);
     FunctionLoad load = call.getLoad();
-    if (limitedCallCount < window.getSize() || !limited.containsKey(load)) {
+    if (!limited.containsKey(load)) {
       return true;
     }
-    if (!callCountsByCaller.containsKey(call.identity.key().caller())
-        && window.admitSoleCall(limitedCallCount)) {
+    int windowSize = window.getSize(callers.recordArrival(call.identity.key().caller()), nowNanos);
+    if (limitedCallCount < windowSize) {
       return true;
     }
     // When few objects fill the window, any other still gets half of an equal share.
-    int share = window.getSize() / (2 * limited.size() * Math.max(1, load.getObjectCount()));
+    int share = windowSize / (2 * limited.size() * Math.max(1, load.getObjectCount()));
     if (load.getCallCount(call.identity.objectId()) < share) {
       return true;
     }
@@ -84,16 +97,15 @@ final class AdmissionLimit {
     if (limited.containsKey(call.getLoad())) {
       limitedCallCount++;
       call.isCountedForCaller = true;
-      callCountsByCaller.addTo(call.identity.key().caller(), 1);
+      callers.addCall(call.identity.key().caller());
     }
   }
 
   void removeCall(ForwardedCall call) {
     call.getLoad().removeCall(call.identity.objectId());
     limitedCallCount -= limited.containsKey(call.getLoad()) ? 1 : 0;
-    if (call.isCountedForCaller
-        && callCountsByCaller.addTo(call.identity.key().caller(), -1) == 1) {
-      callCountsByCaller.removeInt(call.identity.key().caller());
+    if (call.isCountedForCaller) {
+      callers.removeCall(call.identity.key().caller());
     }
   }
 
@@ -102,27 +114,28 @@ final class AdmissionLimit {
     FunctionLoad load = call.getLoad();
     long latencyNanos = call.getAgeNanos(nowNanos);
     boolean isLimited = limited.containsKey(load);
+    boolean hasQueue = isRefusal || queues.hasQueue(shardId, load.typeRoots, nowNanos);
+    if (load.detectOverload(latencyNanos, isRefusal, hasQueue || isLimited, nowNanos)) {
+      limitFunction(load, nowNanos);
+      isLimited = true;
+    }
     if (isLimited) {
-      window.recordAnswer(latencyNanos, isRefusal, loopDelayNanos, nowNanos);
+      if (hasQueue) {
+        window.recordQueue(nowNanos);
+      }
+      window.recordAnswer(load, latencyNanos, isRefusal, nowNanos);
     }
-    DelaySampler.Sample overload = load.detectOverload(latencyNanos, isRefusal, nowNanos);
-    if (overload == null) {
-      return;
-    }
-    if (limited.isEmpty()) {
-      window = new CongestionWindow();
-      nextExpiryNanos = nowNanos + RECOVERY_NANOS;
-    }
-    if (!isLimited) {
-      window.addFunction(overload, load.getMeanRepliesPerSecond());
-      limitedCallCount += load.getCallCount();
-    }
-    limited.put(load, nowNanos);
   }
 
-  /** Records how late a timer of the gateway's loop ran. */
-  void setLoopDelayNanos(long delayNanos) {
-    loopDelayNanos = Math.max(0, delayNanos);
+  private void limitFunction(FunctionLoad load, long nowNanos) {
+    if (limited.isEmpty()) {
+      window = new CongestionWindow(nowNanos);
+      nextExpiryNanos = nowNanos + RECOVERY_NANOS;
+    }
+    if (limited.put(load, nowNanos) == null) {
+      window.addFunction(load);
+      limitedCallCount += load.getCallCount();
+    }
   }
 
   private void removeExpiredLimits(long nowNanos) {
@@ -133,5 +146,8 @@ final class AdmissionLimit {
     long maxAgeNanos = limited.values().stream().mapToLong(time -> nowNanos - time).max().orElse(0);
     nextExpiryNanos = nowNanos + RECOVERY_NANOS - maxAgeNanos;
     limitedCallCount = limited.keySet().stream().mapToInt(FunctionLoad::getCallCount).sum();
+    if (limited.isEmpty()) {
+      callers.forgetOverlaps();
+    }
   }
 }

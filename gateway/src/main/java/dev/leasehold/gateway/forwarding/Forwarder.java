@@ -53,6 +53,7 @@ public final class Forwarder implements Link.Listener {
   private final OwnerRoutes routes;
   private final SpatialWatches spatialWatches;
   private final CallBudget budget = new CallBudget();
+  private final ReportedQueues queues = new ReportedQueues();
   private WorldView world = WorldView.INITIAL;
   private int subscriptionCount;
   private int watchCount;
@@ -132,7 +133,7 @@ public final class Forwarder implements Link.Listener {
 
   private void addShards(int shardIdLimit) {
     for (int shardId = shardCalls.size(); shardId < shardIdLimit; shardId++) {
-      ShardCalls calls = new ShardCalls(shardId, loop, () -> world, links, budget);
+      ShardCalls calls = new ShardCalls(shardId, loop, () -> world, links, budget, queues);
       shardCalls.add(calls);
       shardSubscriptions.add(new ShardSubscriptions(shardId, loop, calls::isCutOff));
       shardWatches.add(new ShardWatches(shardId, loop, calls::isCutOff));
@@ -284,6 +285,8 @@ public final class Forwarder implements Link.Listener {
     if (message instanceof GatewayMessage.Results results) {
       results.events().forEach(shardSubscriptions.get(groupId)::handleEvent);
       results.responses().forEach(shardCalls.get(groupId)::handleResponse);
+    } else if (message instanceof GatewayMessage.QueueReport report) {
+      queues.addReport(groupId, report, loop.getNanoTime());
     } else if (message instanceof GatewayMessage.Subscribed subscribed) {
       shardSubscriptions.get(groupId).handleSubscribed(subscribed);
     } else if (message instanceof GatewayMessage.ViewUpdate update) {

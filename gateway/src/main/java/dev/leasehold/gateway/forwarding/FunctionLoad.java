@@ -1,33 +1,46 @@
 package dev.leasehold.gateway.forwarding;
 
-import static dev.leasehold.gateway.forwarding.CongestionWindow.TARGET_DELAY_NANOS;
-
 import dev.leasehold.gateway.forwarding.DelaySampler.Sample;
+import dev.leasehold.protocol.shard.ChainRoot;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 
 /**
  * The unanswered calls of one script function on one shard, and whether their queue keeps growing.
  *
- * <p>Overload is a run of intervals in which the delay is above the target and calls arrive faster
- * than replies, and over which the delay grows or the shard refuses a third of the calls. After an
- * election or a failover the delay falls; a function that is slow by design has a constant one; and
- * a single burst, or clients that wait for each reply, have no excess of arrivals.
+ * <p>It does if calls arrive faster than replies, in consecutive intervals in which even the fast
+ * calls are slower than usual. After an election or a failover the replies are faster; and a single
+ * burst, or clients that wait for each reply, have no excess of arrivals.
  */
 final class FunctionLoad {
   private static final double AVERAGE_WEIGHT = 0.05;
-  private static final int MIN_RUN_INTERVALS = 3;
+  private static final long MIN_DELAY_NANOS = 100_000_000;
+  private static final int MIN_RUN_INTERVALS = 2;
   private static final int MIN_RUN_EXCESS_CALLS = 32;
   private static final double MIN_ARRIVALS_PER_REPLY = 1.1;
+
+  /** The names under which executors report a queue of this function. */
+  final List<ChainRoot> typeRoots;
 
   private final Object2IntOpenHashMap<String> callCountsByObject = new Object2IntOpenHashMap<>();
   private final DelaySampler sampler = new DelaySampler(/* percentile= */ 10);
   private int callCount;
   private double meanRepliesPerSecond;
+  private double latestRepliesPerSecond;
+  private long intervalCount;
+  private long usualLatencyNanos;
   private int intervalArrivalCount;
   private int runIntervalCount;
   private long runExcessCallCount;
-  private long runFirstDelayNanos;
+
+  FunctionLoad(List<ChainRoot> typeRoots) {
+    this.typeRoots = typeRoots;
+  }
+
+  /** Returns the latency of its faster calls while they wait in no queue. */
+  long getUsualLatencyNanos() {
+    return usualLatencyNanos;
+  }
 
   int getCallCount() {
     return callCount;
@@ -37,9 +50,9 @@ final class FunctionLoad {
     return callCountsByObject.getInt(objectId);
   }
 
-  /** Returns the reply rate over the last few seconds, which a short fault hardly lowers. */
-  double getMeanRepliesPerSecond() {
-    return meanRepliesPerSecond;
+  /** Returns the latest reply rate, or the mean of a few seconds if a fault has lowered it. */
+  double getRepliesPerSecond() {
+    return Math.max(latestRepliesPerSecond, meanRepliesPerSecond);
   }
 
   int getObjectCount() {
@@ -59,33 +72,38 @@ final class FunctionLoad {
     }
   }
 
-  /** Adds an answer. Returns the latest interval if it has just ended and shows overload. */
-  @Nullable Sample detectOverload(long latencyNanos, boolean isRefusal, long nowNanos) {
+  /**
+   * Adds an answer. Returns whether an interval has just ended and shows overload.
+   *
+   * @param hasQueue whether the latency may include a queue, so that it is not the usual one
+   */
+  boolean detectOverload(long latencyNanos, boolean isRefusal, boolean hasQueue, long nowNanos) {
     Sample sample = sampler.addAnswer(latencyNanos, isRefusal, nowNanos);
     if (sample == null) {
-      return null;
+      return false;
     }
-    meanRepliesPerSecond +=
-        (sample.countRepliesIn(1_000_000_000) - meanRepliesPerSecond) * AVERAGE_WEIGHT;
+    double weight = Math.max(AVERAGE_WEIGHT, 1.0 / ++intervalCount);
+    latestRepliesPerSecond = sample.countRepliesIn(1_000_000_000);
+    meanRepliesPerSecond += (latestRepliesPerSecond - meanRepliesPerSecond) * weight;
+    long excessNanos = sample.delayNanos() - usualLatencyNanos;
+    if (intervalCount == 1 || (excessNanos < 0 && sample.refusalCount() == 0)) {
+      usualLatencyNanos = sample.delayNanos();
+    } else if (!hasQueue && runIntervalCount == 0) {
+      usualLatencyNanos += (long) (excessNanos * weight);
+    }
     int arrivalCount = intervalArrivalCount;
     intervalArrivalCount = 0;
-    if (sample.delayNanos() <= TARGET_DELAY_NANOS
+    if (sample.delayNanos() <= usualLatencyNanos + MIN_DELAY_NANOS
         || arrivalCount <= MIN_ARRIVALS_PER_REPLY * sample.replyCount()) {
       runIntervalCount = 0;
-      return null;
+      return false;
     }
     if (runIntervalCount++ == 0) {
-      runFirstDelayNanos = sample.delayNanos();
       runExcessCallCount = 0;
     } else {
       // The first interval may include the arrivals of an outage that has ended.
       runExcessCallCount += arrivalCount - sample.replyCount();
     }
-    boolean isOverloaded =
-        runIntervalCount >= MIN_RUN_INTERVALS
-            && runExcessCallCount >= MIN_RUN_EXCESS_CALLS
-            && (sample.delayNanos() >= runFirstDelayNanos + TARGET_DELAY_NANOS
-                || sample.refusalCount() > sample.replyCount() / 2);
-    return isOverloaded ? sample : null;
+    return runIntervalCount >= MIN_RUN_INTERVALS && runExcessCallCount >= MIN_RUN_EXCESS_CALLS;
   }
 }

@@ -61,7 +61,7 @@ final class ShardCalls {
   private final Map<ForwardedCall.Identity, ForwardedCall> originals = new HashMap<>();
 
   private final CallBudget budget;
-  private final AdmissionLimit limit = new AdmissionLimit();
+  private final AdmissionLimit limit;
   private final List<CallRequest> batch = new ArrayList<>();
   private final Runnable sendBatchTask = this::sendBatch;
   private @Nullable Link link;
@@ -79,7 +79,13 @@ final class ShardCalls {
   private @Nullable Long outageStartNanos;
 
   ShardCalls(
-      int shardId, EventLoop loop, Supplier<WorldView> world, ShardLinks links, CallBudget budget) {
+      int shardId,
+      EventLoop loop,
+      Supplier<WorldView> world,
+      ShardLinks links,
+      CallBudget budget,
+      ReportedQueues queues) {
+    limit = new AdmissionLimit(shardId, queues);
     this.budget = budget;
     this.shardId = shardId;
     this.loop = loop;
@@ -404,8 +410,7 @@ final class ShardCalls {
   private void scheduleScan() {
     if (!isScanScheduled) {
       isScanScheduled = true;
-      long dueNanos = loop.getNanoTime() + SCAN_INTERVAL_NANOS;
-      loop.schedule(SCAN_INTERVAL_NANOS, () -> scanCalls(dueNanos));
+      loop.schedule(SCAN_INTERVAL_NANOS, this::scanCalls);
     }
   }
 
@@ -428,8 +433,7 @@ final class ShardCalls {
     expired.forEach(this::expireCall);
   }
 
-  private void scanCalls(long dueNanos) {
-    limit.setLoopDelayNanos(loop.getNanoTime() - dueNanos);
+  private void scanCalls() {
     isScanScheduled = false;
     sendWaitingCalls();
     long nowNanos = loop.getNanoTime();

@@ -8,7 +8,9 @@ import dev.leasehold.gateway.json.Arguments;
 import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.auth.Role;
 import dev.leasehold.protocol.object.ObjectReply;
+import dev.leasehold.protocol.object.ObjectRequest;
 import dev.leasehold.protocol.shard.CallKey;
+import dev.leasehold.protocol.shard.ChainRoot;
 import dev.leasehold.protocol.shard.GatewayMessage;
 import dev.leasehold.protocol.shard.GatewayMessage.CallRequest;
 import dev.leasehold.protocol.shard.GatewayMessage.CallResponse;
@@ -261,6 +263,9 @@ class AdmissionLimitTest {
     forwardedCount++;
     int index = Integer.parseInt(request.objectId().substring("orc/".length())) % EXECUTOR_COUNT;
     long delayNanos = Math.max(0, idleTimesNanos[index] - loop.getNanoTime());
+    if (delayNanos > 100 * MILLI) {
+      loop.schedule(delayNanos, () -> reportQueue(request));
+    }
     Verdict verdict = delayNanos > maxQueueNanos ? Verdict.OVERLOADED : Verdict.REPLY;
     if (verdict == Verdict.REPLY) {
       delayNanos += 1000 * MILLI * EXECUTOR_COUNT / capacity;
@@ -270,6 +275,13 @@ class AdmissionLimitTest {
     loop.schedule(
         delayNanos + baseLatencyNanos,
         () -> forwarder.onMessage(0, new GatewayMessage.Results(responses, List.of())));
+  }
+
+  /** An executor reports a call that has waited, when it is about to run. */
+  private void reportQueue(CallRequest request) {
+    var invoke = (ObjectRequest.Invoke) ObjectRequest.CODEC.decode(request.payload());
+    var function = new ChainRoot("orc/", ChainRoot.hashMethod(invoke.method()));
+    forwarder.onMessage(0, new GatewayMessage.QueueReport(List.of(function), false));
   }
 
   /** Open-loop clients that resend an unanswered call every second. */

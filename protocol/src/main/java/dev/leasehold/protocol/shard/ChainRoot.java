@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 public record ChainRoot(String objectId, int methodHash) {
   public static final int SCHEDULE = 0;
 
+  /** Stands for every client's query, because the calls of an unlogged one name no root. */
+  public static final ChainRoot QUERIES = new ChainRoot("/", 1);
+
   // The tags of the payloads.
   public static final int REQUEST = 0;
   public static final int RESULT = 1;

@@ -78,6 +78,19 @@ public sealed interface GatewayMessage extends Message {
   record Results(List<CallResponse> responses, List<Event> events) implements GatewayMessage {}
 
   /**
+   * Leader to gateway, once per {@link #INTERVAL_MILLIS} while the shard has a standing queue.
+   *
+   * @param functions those that its executors have reported as {@link
+   *     WorkerMessage.QueuedFunctions}. Their chains may have begun on any shard
+   * @param isLeaderOverloaded whether all messages to this leader wait
+   */
+  @Tag(331)
+  record QueueReport(List<ChainRoot> functions, boolean isLeaderOverloaded)
+      implements GatewayMessage {
+    public static final int INTERVAL_MILLIS = 100;
+  }
+
+  /**
    * Gateway to leader: subscribes the link, if it is not yet, and requests the retained events
    * above {@code afterNumber}; {@code Long.MAX_VALUE} requests none.
    */

@@ -289,6 +289,13 @@ public sealed interface WorkerMessage extends Message {
   }
 
   /**
+   * Executor to leader: commands of these {@link ChainRoot#toTypeRoot type roots}, or their
+   * messages, wait in a queue.
+   */
+  @Tag(330)
+  record QueuedFunctions(List<ChainRoot> functions) implements WorkerMessage {}
+
+  /**
    * Leader to executor: the leader has no link to another shard's leader, so a call between any two
    * objects may be delayed. It is repeated within {@code durationMillis} while that lasts.
    */

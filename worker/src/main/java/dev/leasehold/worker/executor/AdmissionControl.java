@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * LateChains} stops their roots.
  *
  * <p>A burst may queue for up to {@link ExecutorLimits#maxQueueDelayMillis}. Once an object's
- * {@link OverloadDetector} reports overload, the limit drops to a twelfth until rejections stop. If
- * a call waits that long for an object that has not run meanwhile, the whole executor is the
+ * {@link OverloadDetector} reports overload, the limit drops to 0.4 s until rejections stop. If a
+ * call waits that long for an object that has not run meanwhile, the whole executor is the
  * bottleneck, and the lower limit applies to all its objects. A function that uses less than half
  * of an equal share of the time does not cause the overload, and its calls run however late.
  */
@@ -29,14 +29,15 @@ final class AdmissionControl {
   /** The approximate heap use of a queued call beyond its payload. */
   private static final int CALL_OVERHEAD_BYTES = 384;
 
-  private static final int OVERLOAD_DELAY_DIVISOR = 12;
+  /** Under overload, a call that has waited longer is rejected. */
+  private static final long OVERLOAD_DELAY_NANOS = 400_000_000;
 
   private final TurnClock clock;
   private final WorkerMetrics metrics;
   private final long maxDelayNanos;
-  private final long overloadDelayNanos;
   private final OverloadDetector executorOverload;
   private final LateChains lateChains;
+  private final QueuedFunctions queuedFunctions;
 
   private final Map<ChainRoot, RootThrottle> throttledRoots = new HashMap<>();
 
@@ -63,9 +64,9 @@ final class AdmissionControl {
     this.clock = clock;
     metrics = context.metrics();
     maxDelayNanos = context.limits().maxQueueDelayMillis() * TurnClock.NANOS_PER_MILLI;
-    overloadDelayNanos = maxDelayNanos / OVERLOAD_DELAY_DIVISOR;
     executorOverload = new OverloadDetector(maxDelayNanos, clock.getNanoTime());
     lateChains = new LateChains(clock, maxDelayNanos);
+    queuedFunctions = new QueuedFunctions(clock);
   }
 
   int getQueuedInputCount() {
@@ -144,18 +145,29 @@ final class AdmissionControl {
     }
   }
 
-  /** Rejects {@code call}, which is about to run, and returns true, if it has waited too long. */
-  boolean rejectIfLate(Activation activation, Input.FromClient call) {
+  /**
+   * Acts on the queueing delay of {@code input}, which is about to run. Returns true if it has
+   * rejected it, as only a client's call can be.
+   */
+  boolean rejectIfLate(Activation activation, Input input) {
+    long delayNanos = getDelayNanos(activation, input);
+    queuedFunctions.recordDelay(activation, input, delayNanos);
+    if (input instanceof Input.FromObject message) {
+      stopRootIfLate(activation, message, delayNanos);
+    }
+    return input instanceof Input.FromClient call && rejectCallIfLate(activation, call, delayNanos);
+  }
+
+  private boolean rejectCallIfLate(Activation activation, Input.FromClient call, long delayNanos) {
     long nowNanos = clock.getNanoTime();
-    long delayNanos = getDelayNanos(activation, call);
-    if (delayNanos <= overloadDelayNanos
+    if (delayNanos <= OVERLOAD_DELAY_NANOS
         || !(call.request() instanceof ObjectRequest.Invoke invoke)) {
       return false;
     }
     OverloadDetector overload = activation.getOrCreateOverloadDetector(maxDelayNanos, nowNanos);
     overload.recordDelay(delayNanos, nowNanos);
     long executorDelayNanos = Math.min(delayNanos, nowNanos - activation.getLastUseNanos());
-    if (executorDelayNanos > overloadDelayNanos) {
+    if (executorDelayNanos > OVERLOAD_DELAY_NANOS) {
       executorOverload.recordDelay(executorDelayNanos, nowNanos);
     }
     // The first operand starts to measure the function's chains before the overload begins.
@@ -168,10 +180,8 @@ final class AdmissionControl {
     return isRejected;
   }
 
-  /** Call it before {@code input} runs. */
-  void stopRootIfLate(Activation activation, Input.FromObject input) {
-    long delayNanos = getDelayNanos(activation, input);
-    if (delayNanos > overloadDelayNanos && beginsCommandWork(input)) {
+  private void stopRootIfLate(Activation activation, Input.FromObject input, long delayNanos) {
+    if (delayNanos > OVERLOAD_DELAY_NANOS && beginsCommandWork(input)) {
       if (findThrottle(requireNonNull(input.root())) != null) {
         lateChains.continueOverload();
       }

@@ -27,7 +27,7 @@ public record ExecutorLimits(
     boolean reloadsAtEveryAwait,
     boolean pausesImportedTimers) {
   public static final ExecutorLimits DEFAULT =
-      new ExecutorLimits(30_000, 1_000_000, 5_000, 20_000, 128 << 20);
+      new ExecutorLimits(30_000, 1_000_000, 2_000, 20_000, 128 << 20);
 
   public ExecutorLimits(
       long idleTimeoutMillis,

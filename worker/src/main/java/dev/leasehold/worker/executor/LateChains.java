@@ -99,7 +99,7 @@ final class LateChains {
       lastReportNanos = nowNanos;
       List<ChainRoot> roots = selectCostlyRoots();
       if (!roots.isEmpty()) {
-        registration.requestThrottle(
+        registration.sendIfConnected(
             new WorkerMessage.Throttle(roots, THROTTLE_MILLIS, null, /* allowsServices= */ false));
       }
     }

@@ -2,12 +2,11 @@ package dev.leasehold.worker.executor;
 
 /**
  * Tells a burst, which may queue, from overload. A queue is overloaded once a call has waited for
- * the maximum delay, or calls have waited for a fifth of it throughout such a period. The second
- * rule keeps a backlog just below the maximum from lasting for minutes under a load near the
- * capacity.
+ * the maximum delay, or calls have waited for a second throughout such a period. The second rule
+ * keeps a backlog just below the maximum from lasting for minutes under a load near the capacity.
  */
 final class OverloadDetector {
-  private static final int STANDING_DELAY_DIVISOR = 5;
+  private static final long STANDING_DELAY_NANOS = 1_000_000_000L;
   private static final long OVERLOAD_DURATION_NANOS = 2_000_000_000L;
 
   private final long maxDelayNanos;
@@ -31,10 +30,9 @@ final class OverloadDetector {
    * prolongs.
    */
   void recordDelay(long delayNanos, long nowNanos) {
-    long standingDelayNanos = maxDelayNanos / STANDING_DELAY_DIVISOR;
     boolean isStanding = false;
-    if (delayNanos > standingDelayNanos) {
-      if (nowNanos - lastDelayedNanos > standingDelayNanos) {
+    if (delayNanos > STANDING_DELAY_NANOS) {
+      if (nowNanos - lastDelayedNanos > STANDING_DELAY_NANOS) {
         standingSinceNanos = nowNanos;
       }
       lastDelayedNanos = nowNanos;

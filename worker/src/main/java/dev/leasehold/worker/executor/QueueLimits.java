@@ -88,7 +88,7 @@ final class QueueLimits {
       stopped.renewalNanos = clock.getNanoTime();
       String message =
           cause + ". Its publishers are stopped until that group catches up or is deleted";
-      feed.registration.requestThrottle(
+      feed.registration.sendIfConnected(
           new WorkerMessage.Throttle(
               List.copyOf(stopped.roots), STOP_MILLIS, message, /* allowsServices= */ hasConsumer));
       if (isNew) {

@@ -162,10 +162,8 @@ final class TurnRunner {
       input = activation.mailbox.takeEarliestOfSender(admitted);
     }
     admission.countRemoved(input);
-    if (input instanceof Input.FromClient call && admission.rejectIfLate(activation, call)) {
+    if (admission.rejectIfLate(activation, input)) {
       return true;
-    } else if (input instanceof Input.FromObject message) {
-      admission.stopRootIfLate(activation, message);
     }
     turn.begin(activation);
     turn.history.setQueuedNanos(clock.getNanoTime() - input.arrivalNanos());
