@@ -64,7 +64,7 @@ final class SyntheticRegistration {
         returnCredit(grant.objects());
       }
 
-      case WorkerMessage.SettingsChanged changed -> settingsVersion = changed.settings().version();
+      case WorkerMessage.SettingsChanged changed -> applySettings(changed.settings().version());
       // Objects stay with their first owner, and the limit on open calls replaces backpressure.
       case WorkerMessage.Throttle _ -> {}
       case WorkerMessage.Prepare _, WorkerMessage.ChannelOutage _ -> {}
@@ -72,6 +72,11 @@ final class SyntheticRegistration {
       default ->
           throw new IllegalStateException("registration " + registrationId + " got " + message);
     }
+  }
+
+  private void applySettings(long version) {
+    settingsVersion = version;
+    link.accept(new WorkerMessage.SettingsApplied(version));
   }
 
   private void returnCredit(List<WorkerMessage.GrantedObject> objects) {

@@ -232,6 +232,10 @@ public sealed interface WorkerMessage extends Message {
   @Tag(23)
   record SettingsChanged(WorldSettings settings) implements WorkerMessage {}
 
+  /** Executor to leader: every later turn and signal runs under this version of the settings. */
+  @Tag(425)
+  record SettingsApplied(long version) implements WorkerMessage {}
+
   /**
    * Executor to leader, twice a second.
    *

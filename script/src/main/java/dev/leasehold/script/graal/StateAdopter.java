@@ -30,7 +30,9 @@ final class StateAdopter implements Node.EntryVisitor {
   Object adoptContainer(JSObject stored) {
     JSObject object = VolatileCopy.resolveProxy(stored);
     NodeView view = NodeView.findView(object);
-    if (view != null) {
+    if (view != null && view.node.isReadOnlyCopy) {
+      return VolatileCopy.createWritableNode(view.node);
+    } else if (view != null) {
       if (view.isLocal() && depth <= StateTree.MAX_DEPTH) {
         view.setLocal(false);
         adoptEntries(view.node);

@@ -166,7 +166,9 @@ public final class ViewTable {
 
   /** Returns the transaction for a write to {@code node}, or throws if the step may not write. */
   Transaction getTransaction(Node node) {
-    if (readOnlyScope != null && node.isSaved() && !(isVolatileWritable && node.isVolatile())) {
+    if (node.isReadOnlyCopy && !node.isSaved()) {
+      throw VolatileCopy.createWriteError();
+    } else if (readOnlyScope != null && node.isSaved() && !(isVolatileWritable && node.isVolatile())) {
       throw Values.createTypeError(
           new InvalidValueException("is read-only in " + readOnlyScope)
               .prependPath(node.findPath())

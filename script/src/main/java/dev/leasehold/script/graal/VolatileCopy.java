@@ -1,5 +1,7 @@
 package dev.leasehold.script.graal;
 
+import dev.leasehold.script.state.StateJsonWriter;
+import dev.leasehold.script.state.Node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -165,6 +167,20 @@ public final class VolatileCopy extends JSNonProxyObject {
     }
   }
 
+  /** Returns a deep copy of {@code node}, which is read-only, for the state. */
+  static Object createWritableNode(Node node) {
+    return StateJsonReader.parse(StateJsonWriter.toJson(node));
+  }
+
+  /** A {@code SortedMap} or {@code ByteArray} has no plain form that could be frozen. */
+  private static @Nullable Object markReadOnly(@Nullable Object value) {
+    if (value instanceof Node node) {
+      node.isReadOnlyCopy = true;
+      node.visitEntries((_, _, entry) -> markReadOnly(entry));
+    }
+    return value;
+  }
+
   /** A write to a frozen value throws, and the state takes a copy of one. */
   private Object createFrozenValue(Object value) {
     Realm realm = source.getViews().factory.realm;
@@ -182,7 +198,7 @@ public final class VolatileCopy extends JSNonProxyObject {
       Arrays.setAll(elements, index -> createFrozenValue(requireNonNull(array.get(index))));
       copy = realm.createArray(elements);
     } else {
-      return source.getViews().toScriptValue(value);
+      return source.getViews().toScriptValue(markReadOnly(value));
     }
     copy.setIntegrityLevel(true, true);
     return copy;

@@ -64,6 +64,9 @@ public abstract sealed class Node permits ObjectNode, ArrayNode, SortedMapNode, 
    */
   public int viewIndex;
 
+  /** Whether the node belongs to a durable handler's copy of the volatile state. */
+  public boolean isReadOnlyCopy;
+
   /** Null unless a {@link ReadRecorder} tracks this node. */
   @Nullable NodeReads reads;
 

@@ -136,11 +136,12 @@ final class ViewChecker {
             reply -> report(value.watcher(), "began with %s after %s".formatted(value, reply)));
   }
 
-  /** Only a snapshot or a new release repeats a version. */
+  /** Only a snapshot of the same value repeats a version. */
   private static boolean isValidSuccessor(ViewValue previous, ViewValue next) {
     return next.version() > previous.version()
         || (next.version() == previous.version()
-            && (!next.isPatch() || getRevision(next) != getRevision(previous)));
+            && !next.isPatch()
+            && next.value().equals(previous.value()));
   }
 
   private static int getRevision(ViewValue value) {

@@ -190,7 +190,7 @@ class ViewsTest extends WatchTestBase {
 
     assertThat(hp.listMessages())
         .containsExactly("= {'hp':10}", formatReplacement("/hp", 20), formatReplacement("/hp", 22));
-    assertThat(hp.updates).map(SimulatedWatch.Update::version).containsExactly(1L, 1L, 2L);
+    assertThat(hp.updates).map(SimulatedWatch.Update::version).containsExactly(1L, 2L, 3L);
   }
 
   @Test

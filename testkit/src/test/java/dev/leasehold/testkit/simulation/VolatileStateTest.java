@@ -19,13 +19,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Signals, frames, and what durable handlers and views see of the volatile state. */
 class VolatileStateTest extends SignalTestBase {
   private static final String SCRIPT =
       """
-      import { defineObject, refuse, SortedMap } from "leasehold";
+      import { ByteArray, defineObject, refuse, SortedMap } from "leasehold";
       export default defineObject({
         init: () => ({ saved: { hp: 1 }, gold: 0 }),
         initVolatile: (ctx) => ({ values: structuredClone(ctx.state.saved), notes: [], clock: { frames: 0, ms: 0 } }),
@@ -52,6 +51,7 @@ class VolatileStateTest extends SignalTestBase {
             if (kind === "refuse") refuse("no");
           },
           ignore() {},
+          addContainers(ctx) { ctx.volatile.boxes = { map: new SortedMap([["a", { list: [1] }]]), bytes: new ByteArray(2) }; },
         },
         methods: {
           start() {},
@@ -69,6 +69,15 @@ class VolatileStateTest extends SignalTestBase {
             return [before.x, ctx.volatile.values.k7?.x ?? "reset"];
           },
           destroy: (ctx) => ctx.destroy(),
+          writeContainer(ctx, { index, saves }) {
+            if (saves) ctx.state.boxes = ctx.volatile.boxes;
+            const { map, bytes } = saves ? ctx.state.boxes : ctx.volatile.boxes;
+            [
+              () => map.set("b", 2), () => map.delete("a"), () => { map.get("a").list = 2; }, () => map.get("a").list.push(2),
+              () => { map.get("a").added = 2; }, () => map.get("a").list.splice(0, 1), () => bytes.write(0, [7]),
+            ][index]();
+            return JSON.stringify(ctx.state.boxes) !== JSON.stringify(ctx.volatile.boxes);
+          },
         },
         queries: {
           getSaved: (ctx) => ctx.state.saved,
@@ -180,6 +189,18 @@ class VolatileStateTest extends SignalTestBase {
     String values = callMethod("box/1", "values", "{}");
     assertThat(callMethod("box/1", "getSaved", "{}"))
         .isEqualTo(values.replaceFirst("}$", ",'isSaved':true}"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6})
+  void refusesWriteToCopiedContainerButNotToItsSavedCopy(int index) {
+    sendSignal("box/1", "addContainers", "{}", "service");
+    runMillis(100);
+
+    assertThat(callMethod("box/1", "writeContainer", "{'index':" + index + "}"))
+        .contains("Only signals and frames can change ctx.volatile");
+    assertThat(callMethod("box/1", "writeContainer", "{'saves':true,'index':" + index + "}"))
+        .isEqualTo("true");
   }
 
   @Test
@@ -341,7 +362,6 @@ class VolatileStateTest extends SignalTestBase {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/0.5.0/scale-out.md", withExceptions = AssertionError.class)
   void keepsOrderOfSignalsWhoseSenderMoves() {
     cluster.sendRequest(0, new ShardRequest.MoveObject("box/1", "worker-2"));
     cluster.sendRequest(0, new ShardRequest.MoveObject("box/2", "worker-0"));
@@ -361,6 +381,34 @@ class VolatileStateTest extends SignalTestBase {
     runMillis(1000);
 
     assertThat(notes.getValue()).isEqualTo("[1,2,3]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dropsSignalThatArrivesAfterThoseOfSendersNextOwner(boolean movesReceiver) {
+    cluster.sendRequest(0, new ShardRequest.MoveObject("box/1", "worker-2"));
+    cluster.sendRequest(0, new ShardRequest.MoveObject("box/2", "worker-0"));
+    runMillis(200);
+    Watcher notes = watchView("notes");
+    sendSignal("box/2", "relay", "{'to':'box/1','text':1}", "service");
+    runMillis(200);
+    var delayedLink = List.of(new SimulatedNetwork.Direction("worker-0", "worker-2"));
+    cluster.network.block(delayedLink);
+
+    sendSignal("box/2", "relay", "{'to':'box/1','text':2}", "service");
+    runMillis(100);
+    cluster.sendRequest(0, new ShardRequest.MoveObject("box/2", "worker-1"));
+    sendSignal("box/2", "relay", "{'to':'box/1','text':3}", "service");
+    runMillis(100);
+    if (movesReceiver) {
+      cluster.sendRequest(0, new ShardRequest.MoveObject("box/1", "worker-1"));
+    }
+    runMillis(1400);
+    assertThat(notes.getValue()).isEqualTo("[1,3]");
+    cluster.network.unblock(delayedLink);
+    runMillis(1000);
+
+    assertThat(notes.getValue()).isEqualTo("[1,3]");
   }
 
   @Test
@@ -436,9 +484,31 @@ class VolatileStateTest extends SignalTestBase {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/0.5.0/scale-out.md", withExceptions = AssertionError.class)
   void appliesAccessOfDeploymentThatReachesWorkerLate() {
     checkAccessAfterDeployment(/* delaysWorker= */ true);
+  }
+
+  @Test
+  void endsDeploymentOnceUnreachableWorkerHasLostItsLeases() {
+    Map<String, String> sources = Map.of("scripts/box.js", SCRIPT.replace("note: \"any\", ", ""));
+    world.addRelease(number -> new Release(number, sources, ScriptEngine.validate(sources)));
+    Watcher notes = watchView("notes");
+    String owner = findOwner("box/1");
+    cluster.network.block(
+        cluster.stores.keySet().stream()
+            .map(store -> new SimulatedNetwork.Direction(store, owner))
+            .toList());
+
+    cluster.sendRequest(0, new ShardRequest.SetSettings(new WorldSettings(2, 2, false, List.of())));
+    for (int count = 0; count < 50; count++) {
+      sendSignal("box/1", "note", "'player'", "box/ann");
+      runMillis(10);
+    }
+    sendSignal("box/1", "note", "'service'", "service");
+    runMillis(600);
+
+    assertThat(notes.listMessages()).noneMatch(message -> message.contains("player"));
+    assertThat(notes.getValue()).isEqualTo("['service']");
   }
 
   private void checkAccessAfterDeployment(boolean delaysWorker) {
@@ -452,10 +522,16 @@ class VolatileStateTest extends SignalTestBase {
             .map(store -> new SimulatedNetwork.Direction(store, owner))
             .toList();
     cluster.network.block(delayedLinks);
-    cluster.sendRequest(0, new ShardRequest.SetSettings(new WorldSettings(2, 2, false, List.of())));
-
-    sendSignal("box/1", "note", "'player'", "box/ann");
-    sendSignal("box/1", "note", "'service'", "service");
+    // The signals leave at the moment of the response, be that before or after the delay ends.
+    var _ =
+        cluster
+            .submitShardRequest(
+                0, new ShardRequest.SetSettings(new WorldSettings(2, 2, false, List.of())))
+            .thenRun(
+                () -> {
+                  sendSignal("box/1", "note", "'player'", "box/ann");
+                  sendSignal("box/1", "note", "'service'", "service");
+                });
     runMillis(30);
     cluster.network.unblock(delayedLinks);
     runMillis(600);

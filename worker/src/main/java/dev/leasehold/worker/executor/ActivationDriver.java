@@ -362,7 +362,10 @@ final class ActivationDriver implements Scheduler.Tasks {
       // Publishes the status flag.
       turn.writeRecord(activation, 0);
     } else if (type != null) {
+      int previousNumber = activation.getReleaseNumber();
+      long version = activation.hasUsableState() ? activation.getLog().getVersion() : -1;
       convertState(activation, type, reversingNumber, isFirstBinding);
+      ViewPublisher.separateReleases(activation, previousNumber, version, turn);
     }
     // A world that is imported while ticks are paused stays unchanged; the import has planned its
     // ticks.

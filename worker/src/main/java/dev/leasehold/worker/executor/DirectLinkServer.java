@@ -87,7 +87,7 @@ final class DirectLinkServer {
         link.send(new DirectMessage.RouteLost(request.routeId()));
         return;
       }
-      DirectRoute route = new DirectRoute(request.routeId(), activation, link, number);
+      DirectRoute route = new DirectRoute(request.routeId(), activation, link, number, () -> scheduler.scheduleVolatileWork(activation));
       routes.put(route.id, route);
       VolatileObject.getOrCreate(activation, context.metrics()).routes.add(route);
     }
@@ -105,8 +105,8 @@ final class DirectLinkServer {
     private void acceptSignal(@Nullable DirectRoute route, Signal signal) {
       if (route != null && !route.activation.isDiscarded()) {
         requireNonNull(route.activation.volatileObject)
-            .inbox
-            .addSignal(signal, context.getLoop().getNanoTime());
+            .order
+            .acceptSignal(signal, context.getLoop(), route.wakeTask);
         scheduler.scheduleVolatileWork(route.activation);
       } else if (route == null || !releasedStates.tryAddSignal(route.activation, signal)) {
         context.metrics().droppedSignals.increment();

@@ -21,10 +21,14 @@ final class DirectRoute {
   /** The IDs in {@link ObjectWatches}, by the gateway's ID of the watch. */
   final Long2LongMap watchIds = new Long2LongOpenHashMap(2);
 
+  /** Schedules the waiting signals of {@link #activation}. */
+  final Runnable wakeTask;
+
   private final DirectLink link;
   private boolean isLost;
 
-  DirectRoute(long id, Activation activation, DirectLink link, int gatewayNumber) {
+  DirectRoute(long id, Activation activation, DirectLink link, int gatewayNumber, Runnable wakeTask) {
+ this.wakeTask = wakeTask;
     this.id = id;
     this.activation = activation;
     this.link = link;

@@ -36,7 +36,8 @@ final class ReleasedStates {
       long frameMillis,
       byte[] stateJson,
       List<Signal> receivedSignals,
-      List<Signal.Addressed> unsentSignals) {
+      List<Signal.Addressed> unsentSignals,
+ List<SignalOrder.Position> sentPositions, List<SignalOrder.Position> receivedPositions) {
     static final Codec<Transfer> CODEC = Codec.of(Transfer.class);
   }
 
@@ -60,7 +61,7 @@ final class ReleasedStates {
     VolatileObject object = activation.volatileObject;
     if (object == null
         || activation.isLogUnusable()
-        || (object.stateVersion == 0 && object.gate.listSignals().isEmpty())) {
+        || (object.stateVersion == 0 && object.gate.listSignals().isEmpty() && object.order.listSentPositions(clock.getWallTimeMillis()).isEmpty())) {
       return;
     }
     String objectId = activation.objectId;
@@ -95,7 +96,7 @@ final class ReleasedStates {
     if (entry == null || !entry.object().equals(activation.volatileObject)) {
       return false;
     }
-    entry.object().inbox.addSignal(signal, clock.getNanoTime());
+    entry.object().order.acceptSignal(signal, context.getLoop(), () -> {});
     return true;
   }
 
@@ -106,6 +107,7 @@ final class ReleasedStates {
       return new byte[0];
     }
     VolatileObject object = entry.object();
+    object.order.releaseAllSignals(clock.getNanoTime());
     return Transfer.CODEC.encode(
         new Transfer(
             object.stateVersion,
@@ -113,7 +115,7 @@ final class ReleasedStates {
             object.frameMillis,
             entry.stateJson(),
             object.inbox.listSignals(),
-            object.gate.listSignals()));
+            object.gate.listSignals(), object.order.listSentPositions(clock.getWallTimeMillis()), object.order.listReceivedPositions()));
   }
 
   /** Completes when each state that is here now has been fetched, or has expired. */

@@ -100,6 +100,25 @@ final class ViewPublisher {
     }
   }
 
+  /**
+   * Begins a new version if {@code activation} has changed from the release {@code previousNumber}
+   * to one with views and still has {@code previousVersion}, so that a view has one value per
+   * version.
+   */
+  static void separateReleases(
+      Activation activation, int previousNumber, long previousVersion, Turn turn) {
+    TypeBinding type = activation.getType();
+    if (previousNumber != 0
+        && activation.getReleaseNumber() != previousNumber
+        && type != null
+        && !type.manifest.views().isEmpty()
+        && activation.hasUsableState()
+        && activation.getLog().getVersion() == previousVersion) {
+      activation.getLog().advanceVersion();
+      turn.writeRecord(activation, 0);
+    }
+  }
+
   /** Returns why the object, under the release that it runs, does not serve a watch, or null. */
   private static @Nullable Failure checkWatch(Activation activation, WatchRequest request) {
     TypeBinding type = activation.getType();

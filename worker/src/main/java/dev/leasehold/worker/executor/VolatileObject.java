@@ -14,6 +14,7 @@ import java.util.Set;
  */
 final class VolatileObject {
   final SignalInbox inbox;
+  final SignalOrder order;
   final CommitGate gate;
   final Set<DirectRoute> routes = new LinkedHashSet<>(2);
 
@@ -34,6 +35,7 @@ final class VolatileObject {
 
   private VolatileObject(Activation activation, WorkerMetrics metrics, boolean hasPendingRecord) {
     inbox = new SignalInbox(activation.objectId, metrics.droppedSignals);
+    order = new SignalOrder(inbox, metrics.droppedSignals);
     gate = new CommitGate(activation, hasPendingRecord);
   }
 

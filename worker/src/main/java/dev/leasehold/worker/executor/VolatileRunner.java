@@ -101,6 +101,7 @@ final class VolatileRunner {
     object.releaseNumber = transfer.releaseNumber();
     object.frameMillis = transfer.frameMillis();
     activation.getScript().getVolatileState().setJson(transfer.stateJson());
+    object.order.adoptPositions(transfer.sentPositions(), transfer.receivedPositions());
     transfer
         .receivedSignals()
         .forEach(signal -> object.inbox.addSignal(signal, clock.getNanoTime()));
@@ -286,7 +287,7 @@ final class VolatileRunner {
               if (addressed.objectId().equals(activation.objectId)) {
                 object.inbox.addSignal(addressed.signal(), clock.getNanoTime());
               } else {
-                remoteSignals.add(addressed);
+                remoteSignals.add(object.order.assignNumber(addressed, activation.epoch, clock.getWallTimeMillis()));
               }
             }
           }
