@@ -2,7 +2,7 @@ import js from "@eslint/js";
 import globals from "globals";
 
 export default [
-  { ignores: ["**/target/", "**/dist/", "**/.leasehold/", "experiments/"] },
+  { ignores: ["**/target/", "**/dist/", "**/.leasehold/", "experiments/", "examples/bulwark/public/three/"] },
   js.configs.recommended,
   {
     // The globals that object scripts have beyond the language's own.
@@ -33,6 +33,7 @@ export default [
       "clients/*/test/**",
       "tests/system/src/test/js/**",
       "tests/*/*.js",
+      "benchmark/colyseus/*.js",
     ],
     languageOptions: { globals: { ...globals.node, ...globals.browser } },
   },

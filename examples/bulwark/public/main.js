@@ -26,6 +26,8 @@ function appendLog(text, style = "") {
 
 /** @type {Session | undefined} Set from the start of a login until its failure. */
 let currentSession;
+/** @type {import("./world/world.js").World | undefined} */
+let currentWorld;
 let currentToken = "";
 let refusedToken = "";
 
@@ -39,7 +41,8 @@ function showError(error) {
 function showLoginError(error) {
   if (error.code === "unauthenticated") refusedToken = currentToken;
   currentSession?.close();
-  currentSession = undefined;
+  currentWorld?.close();
+  currentSession = currentWorld = undefined;
   getElement("connection").textContent = "";
   getElement("login-error").textContent = describeError(error);
   showScreen("login");
@@ -60,6 +63,7 @@ let lastCommand = Promise.resolve();
  *
  * @param {Session} session
  * @param {string} line
+ * @returns {Promise<void>} resolves when the command has ended, with or without success
  */
 function submitCommand(session, line) {
   appendLog(`> ${line}`, "echo");
@@ -67,6 +71,7 @@ function submitCommand(session, line) {
     const text = await runCommand(session, line).catch(showError);
     if (text) appendLog(text);
   });
+  return lastCommand;
 }
 
 /** @param {Session} session */
@@ -99,7 +104,7 @@ async function startGame(account) {
     },
     onEvent(name, data) {
       if (name === "moved") view.moveMarker(data);
-      if (name === "hit") view.showHealth(data);
+      if (name === "hit") currentWorld?.showHit(data);
       if (data.id === account.player && (name === "entered" || name === "left")) return;
       const line = describeEvent(name, data, getName);
       if (line) appendLog(...line);
@@ -116,7 +121,20 @@ async function startGame(account) {
   await session.joinGame(account.name);
   showScreen("game");
   appendLog(describeRoom(session.room));
-  appendLog("Type help for the commands, or click on the map.", "echo");
+  appendLog("Type help for the commands. Walk with the arrow keys, or click on the ground, an item or an orc.", "echo");
+  await showWorld(session, account.player);
+}
+
+/** The text game works without WebGL, and does not wait for three.js. @param {Session} session @param {string} playerId */
+async function showWorld(session, playerId) {
+  try {
+    const { World } = await import("./world/world.js");
+    if (currentSession !== session) return;
+    currentWorld = new World(getElement("scene"), session, playerId, (line) => submitCommand(session, line));
+    await currentWorld.watchEntities(showError);
+  } catch (error) {
+    appendLog(`The 3D view is not available. ${describeError(error)}`, "error");
+  }
 }
 
 /** @param {string} inputId @param {(text: string) => void} onSubmit */
@@ -142,7 +160,7 @@ function logIn(name) {
 handleInput("name", logIn);
 handleInput("command", (line) => currentSession && submitCommand(currentSession, line));
 // A click on these must not take the focus from the command field.
-for (const id of ["room", "exits"]) getElement(id).addEventListener("mousedown", (event) => event.preventDefault());
+getElement("stage").addEventListener("mousedown", (event) => event.preventDefault());
 getElement("switch-character").addEventListener("click", () => {
   clearCurrentName();
   location.reload();

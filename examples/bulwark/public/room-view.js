@@ -1,17 +1,7 @@
-// Draws a room from the positions of its occupants.
+// Draws the map of a room from the saved positions of its occupants.
 import { getItemName } from "./text.js";
 
 const GRID_SIZE = 12;
-
-/** Items have no saved position, so every client derives the same one from the ID. @param {string} id */
-function placeItem(id) {
-  let hash = 0;
-  for (const character of id) hash = (hash * 31 + character.charCodeAt(0)) % 9973;
-  const innerSize = GRID_SIZE - 2;
-  const x = 1 + (hash % innerSize);
-  const y = 1 + (Math.floor(hash / innerSize) % innerSize);
-  return { id, name: getItemName(id), x, y };
-}
 
 export class RoomView {
   /** @type {Map<string, HTMLElement>} */
@@ -33,8 +23,9 @@ export class RoomView {
   }
 
   /** @param {import("./session.js").Room} room @param {string} playerId */
-  drawRoom({ occupants, items }, playerId) {
-    const entries = [...items.map(placeItem), ...occupants];
+  drawRoom({ occupants, itemTiles }, playerId) {
+    const items = Object.entries(itemTiles).map(([id, tile]) => ({ id, name: getItemName(id), ...tile }));
+    const entries = [...items, ...occupants];
     for (const [id, marker] of this.#markers) {
       if (!entries.some((entry) => entry.id === id)) {
         marker.remove();
@@ -55,14 +46,6 @@ export class RoomView {
     style.top = `${(100 * y) / GRID_SIZE}%`;
   }
 
-  /** @param {{id: string, health: number, maxHealth: number}} hit */
-  showHealth({ id, health, maxHealth }) {
-    const meter = this.#markers.get(id)?.querySelector("meter");
-    if (!meter) return;
-    meter.value = health / maxHealth;
-    meter.hidden = false;
-  }
-
   /** @param {{id: string, name: string}} entry @param {string} playerId */
   #addMarker({ id, name }, playerId) {
     const marker = document.createElement("div");
@@ -73,7 +56,6 @@ export class RoomView {
       marker.className = isOrc ? "marker orc" : "marker item";
       marker.dataset.command = `${isOrc ? "attack" : "take"} ${name}`;
     }
-    marker.appendChild(document.createElement("meter")).hidden = true;
     marker.appendChild(document.createElement("span")).textContent = name;
     this.#markers.set(id, this.#element.appendChild(marker));
   }

@@ -13,6 +13,7 @@ import { LeaseholdClient, LeaseholdError } from "/client/index.js";
  * @property {{id: string, name: string, x: number, y: number}[]} occupants
  * @property {number} omittedOccupantCount
  * @property {string[]} items
+ * @property {Record<string, {x: number, y: number}>} itemTiles
  * @property {number} omittedItemCount
  */
 /**
@@ -38,6 +39,7 @@ export class Session {
     occupants: [],
     omittedOccupantCount: 0,
     items: [],
+    itemTiles: {},
     omittedItemCount: 0,
   };
 
@@ -65,6 +67,16 @@ export class Session {
     const { onSheet, onError } = this.#listener;
     await this.#client.watch(this.#player, "getStatus", {}, { onChange: onSheet, onError });
     await this.refreshState();
+  }
+
+  /** @type {LeaseholdClient["watch"]} */
+  watchView(...args) {
+    return this.#client.watch(...args);
+  }
+
+  /** @type {LeaseholdClient["signal"]} */
+  sendSignal(...args) {
+    this.#client.signal(...args);
   }
 
   close() {

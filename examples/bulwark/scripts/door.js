@@ -30,7 +30,9 @@ export default defineObject({
     },
   },
 
-  queries: {
+  views: {
     isOpen: (ctx) => ctx.state.isOpen,
   },
+
+  playerAccess: { isOpen: "any" },
 });

@@ -4,13 +4,14 @@ import { requireId, requireInteger, requireText } from "./lib/arguments.js";
 import { getRandomInteger, GRID_SIZE } from "./lib/grid.js";
 import { getKind } from "./lib/items.js";
 import { AUCTION_HOUSE, START_ROOM, START_ZONE } from "./lib/millbrook.js";
+import { getEntrance } from "./lib/space.js";
 
 const MAX_HEALTH = 100;
 const MAX_PRICE = 999_999_999;
 const HEALED_AMOUNT = 10;
 const STARTING_GOLD = 100;
 const UNARMED_DAMAGE = 4;
-/** @type {Record<string, number | undefined>} */
+/** Weakest first. @type {Record<string, number>} */
 const WEAPON_DAMAGE = { dagger: 7, sword: 12 };
 
 function createState() {
@@ -55,13 +56,26 @@ async function moveItem(ctx, move, bag) {
 
 /** @typedef {import("leasehold").Context<PlayerState>} PlayerContext */
 
+/** @param {Pick<PlayerContext, "inventory">} ctx @returns {string | null} the kind of the best weapon that the player holds */
+function selectWeapon(ctx) {
+  const kinds = ctx.inventory.list({ type: "item" }).map(getKind);
+  return Object.keys(WEAPON_DAMAGE).findLast((weapon) => kinds.includes(weapon)) ?? null;
+}
+
+/** @param {Pick<PlayerContext, "state" | "inventory" | "send">} ctx @param {import("leasehold").Leg} leg */
+function reportWeapon(ctx, leg) {
+  if (ctx.state.isOnline && "item" in leg && Object.hasOwn(WEAPON_DAMAGE, getKind(leg.item))) {
+    ctx.send(ctx.state.room, "showWeapon", { weapon: selectWeapon(ctx) });
+  }
+}
+
 /** @param {PlayerContext} ctx */
 async function enterRoom(ctx) {
   const { room, name, x, y, sessionCount } = ctx.state;
   if (name === "" || sessionCount === 0) return;
   ctx.state.isOnline = true;
   ctx.startTicks();
-  await ctx.call(room, "enter", { name, x, y });
+  await ctx.call(room, "enter", { name, x, y, weapon: selectWeapon(ctx) });
   ctx.emit("arrived", { room });
 }
 
@@ -98,11 +112,13 @@ export default defineObject({
 
   onGiven(ctx, leg) {
     ctx.emit("gave", describeLeg(leg));
+    reportWeapon(ctx, leg);
   },
 
   onReceived(ctx, leg) {
     const { name = "received", ...notice } = leg.data ?? {};
     ctx.emit(name, { ...notice, ...describeLeg(leg) });
+    reportWeapon(ctx, leg);
   },
 
   tick({ state }) {
@@ -134,7 +150,7 @@ export default defineObject({
       const room = await ctx.call(origin, "findDestination", { direction });
       // Other commands run during an await, so the player may have left already.
       if (getRoom(ctx) !== origin) refuse("not_here", { id: ctx.id });
-      state.room = room;
+      Object.assign(state, { room }, getEntrance(direction));
       ctx.send(origin, "leave");
       await enterRoom(ctx);
       return { room };
@@ -172,10 +188,8 @@ export default defineObject({
     async attack(ctx, args) {
       const room = getRoom(ctx);
       const target = args.target ? requireId("target", args.target, "orc") : await ctx.call(room, "findOrc");
-      let damage = UNARMED_DAMAGE;
-      for (const item of ctx.inventory.list({ type: "item" })) {
-        damage = Math.max(damage, WEAPON_DAMAGE[getKind(item)] ?? 0);
-      }
+      const weapon = selectWeapon(ctx);
+      const damage = weapon ? WEAPON_DAMAGE[weapon] : UNARMED_DAMAGE;
       const { health } = await ctx.call(target, "takeHit", { room, damage });
       ctx.state.damageDealt += damage;
       return { target, damage, health, damageDealt: ctx.state.damageDealt };

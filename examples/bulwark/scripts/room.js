@@ -1,11 +1,13 @@
 // A room tracks who stands where and publishes what happens to the clients that subscribe to it.
-// The items on its floor are its inventory.
+// The items on its floor are its inventory. It is also one zone of the 3D world.
 import { defineObject, refuse, SortedMap } from "leasehold";
 import { requireText } from "./lib/arguments.js";
-import { getRandomInteger } from "./lib/grid.js";
+import { getRandomInteger, GRID_SIZE } from "./lib/grid.js";
 import { getKind } from "./lib/items.js";
+import { createVolatileState, saveSteeredPositions, steerEntity, updateEntities } from "./lib/room-entities.js";
+import { listNeighbors } from "./lib/space.js";
 
-/** @typedef {{name: string, x: number, y: number}} Occupant */
+/** @import { Occupant } from "./lib/room-entities.js" */
 /** @typedef {{room: string, door?: string}} Exit */
 
 /** The most players, orcs and items, each, in one description: a crowd must not make it slow. */
@@ -46,6 +48,7 @@ export default defineObject({
     exits,
     shop: shop ?? null,
     occupants: /** @type {SortedMap<Occupant>} */ (new SortedMap()),
+    itemTiles: /** @type {Record<string, import("./lib/space.js").Tile>} */ ({}),
     playerCount: 0,
     messageCount: 0,
     stepCount: 0,
@@ -53,21 +56,49 @@ export default defineObject({
     age: 0,
   }),
 
-  tick({ state }) {
+  stateVersion: 2,
+  migrations: {
+    2(state) {
+      state.itemTiles = {};
+    },
+  },
+
+  tick(ctx) {
+    const { state } = ctx;
     state.age += 1;
     if (state.noise > 0) state.noise = Math.floor(state.noise / 2);
+    for (const move of saveSteeredPositions(ctx)) publishEvent(ctx, "moved", move);
+  },
+
+  initVolatile: createVolatileState,
+  frame: updateEntities,
+  signals: {
+    steer: steerEntity,
+    /** @param ctx @param {{id: string}} args */
+    stopSteering(ctx, { id }) {
+      delete ctx.volatile.steeredAt[id];
+    },
+  },
+  spatialViews: {
+    nearby: { entities: (ctx) => ctx.volatile.entities, radius: 45, neighbors: (ctx) => listNeighbors(ctx.id) },
   },
 
   methods: {
     /** @param ctx @param {Occupant} occupant */
-    enter(ctx, { name, x, y }) {
+    enter(ctx, { name, x, y, weapon = null }) {
       const { state } = ctx;
       const id = String(ctx.caller);
       const isNew = !state.occupants.has(id);
-      state.occupants.set(id, { name, x, y });
+      state.occupants.set(id, { x, y, ...state.occupants.get(id), name, weapon });
       if (!isNew) return;
       if (id.startsWith("player/")) state.playerCount += 1;
       publishEvent(ctx, "entered", { id, name, x, y });
+    },
+
+    /** @param ctx @param {{weapon: string | null}} args */
+    showWeapon(ctx, { weapon }) {
+      const occupant = ctx.state.occupants.get(String(ctx.caller));
+      if (occupant) occupant.weapon = weapon;
     },
 
     leave(ctx) {
@@ -94,6 +125,7 @@ export default defineObject({
       occupant.x = x;
       occupant.y = y;
       state.stepCount += 1;
+      if (id in ctx.volatile.steeredAt) ctx.signal(ctx.id, "stopSteering", { id });
       publishEvent(ctx, "moved", { id, x, y });
       return {
         enemy: enemy ? (state.occupants.get(enemy) ?? null) : null,
@@ -145,6 +177,7 @@ export default defineObject({
         occupants: visible.map(([id, { name, x, y }]) => ({ id, name, x, y })),
         omittedOccupantCount: occupants.size - visible.length,
         items,
+        itemTiles: Object.fromEntries(items.map((item) => [item, ctx.state.itemTiles[item]])),
         omittedItemCount: Math.max(0, ctx.inventory.size - VIEW_LIMIT),
       };
     },
@@ -180,7 +213,13 @@ export default defineObject({
       return listOccupants(ctx.state.occupants, "player", ctx.state.occupants.size)
         .filter(([, { name }]) => splitWords(name).every((word, index) => word === words[index]))
         .slice(0, VIEW_LIMIT)
-        .map(([id, { name, x, y }]) => ({ id, name, x, y, wordCount: splitWords(name).length }));
+        .map(([id, { name, x, y }]) => ({
+          id,
+          name,
+          x: Math.round(x),
+          y: Math.round(y),
+          wordCount: splitWords(name).length,
+        }));
     },
 
     findOrc(ctx) {
@@ -191,14 +230,27 @@ export default defineObject({
   },
 
   onGiven(ctx, leg) {
-    if ("item" in leg) publishEvent(ctx, "taken", { id: leg.to, item: leg.item });
+    if (!("item" in leg)) return;
+    delete ctx.state.itemTiles[leg.item];
+    publishEvent(ctx, "taken", { id: leg.to, item: leg.item });
   },
 
   onReceived(ctx, leg) {
-    if ("item" in leg) publishEvent(ctx, "dropped", { id: leg.from, item: leg.item });
+    if (!("item" in leg)) return;
+    const drawCoordinate = () => 3 + getRandomInteger(GRID_SIZE - 6);
+    const { x, y } = ctx.state.occupants.get(String(leg.from)) ?? { x: drawCoordinate(), y: drawCoordinate() };
+    ctx.state.itemTiles[leg.item] = { x, y };
+    publishEvent(ctx, "dropped", { id: leg.from, item: leg.item });
   },
 
   canSubscribe: (ctx, subject) => ctx.state.occupants.has(subject),
 
-  playerAccess: { describe: "any", searchFloor: "any", searchPlayers: "any", events: "any" },
+  playerAccess: {
+    describe: "any",
+    searchFloor: "any",
+    searchPlayers: "any",
+    events: "any",
+    steer: "any",
+    nearby: "any",
+  },
 });

@@ -4,6 +4,7 @@ import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { createTestWorld } from "@leasehold/client/testing";
 import { runCommand } from "../../../../../examples/bulwark/public/commands.js";
+import { Track } from "../../../../../examples/bulwark/public/world/track.js";
 
 test("the highest bidder pays only the difference for a higher bid", async (context) => {
   const world = await createTestWorld(fileURLToPath(new URL("../../../../../examples/bulwark", import.meta.url)));
@@ -31,6 +32,53 @@ test("healers pass on exactly the health that is missing", async (context) => {
   assert.deepEqual(amounts.toSorted(), [10, 5, "not_wounded"]);
   const healths = await Promise.all(players.map(async (id) => (await world.inspect(id)).state.health));
   assert.deepEqual(healths.toSorted(), [100, 100, 90, 95]);
+});
+
+test("a room saves steered positions, and shows a player once while it changes rooms", async (context) => {
+  const world = await createTestWorld(fileURLToPath(new URL("../../../../../examples/bulwark", import.meta.url)));
+  context.after(() => world.close());
+  for (const id of ["player/ann", "player/bob"]) {
+    await world.call(id, "beginSession");
+    await world.call(id, "join", { name: id });
+  }
+  await world.advanceTime(200);
+  const ann = { player: "player/ann" };
+  let lossCount = 0;
+  const onChange = (entities) => (lossCount += Number(!entities["player/ann"]));
+  const bobSees = await world.watch("room/square", "nearby", {}, { player: "player/bob", onChange });
+  const annSees = await world.watch("room/square", "nearby", {}, ann);
+
+  await world.signal("room/square", "steer", { x: 23, z: 12.5, heading: 1 }, ann);
+  for (const x of [27, "1", null]) await world.signal("room/square", "steer", { x, z: 1, heading: 0 }, ann);
+  await world.signal("room/smithy", "steer", { x: 30, z: 1, heading: 0 }, ann);
+  await world.advanceTime(4000);
+  assert.deepEqual(bobSees.value["player/ann"].position, { x: 23, y: 0, z: 12.5, heading: 1 });
+  const { occupants } = (await world.call("room/square", "describe")).result;
+  const saved = occupants.find(({ id }) => id === "player/ann");
+  assert.deepEqual([saved.x, saved.y], [11, 5.75]);
+
+  await world.call("player/ann", "take", { item: "item/sword-1" });
+  await world.call("player/ann", "go", { direction: "east" });
+  await world.advanceTime(1000);
+  assert.equal(annSees.objectId, "room/smithy");
+  assert.equal(bobSees.value["player/ann"].position.x, 25);
+  assert.equal(bobSees.value["player/ann"].weapon, "sword");
+  assert.equal(bobSees.value["item/sword-1"], undefined);
+  assert.equal(lossCount, 0);
+});
+
+test("a track moves evenly between frames, and begins to move one frame before a change", () => {
+  const track = new Track();
+  for (const [timeMs, x] of [
+    [0, 0],
+    [1000, 1],
+    [1100, 2],
+  ])
+    track.addSample(timeMs, { x, z: 0, heading: 0 });
+  assert.deepEqual(
+    [-5, 900, 950, 1025, 2000].map((timeMs) => track.getPosition(timeMs).x),
+    [0, 0, 0.5, 1.25, 2],
+  );
 });
 
 test("a command with a surplus word sends no call", async () => {

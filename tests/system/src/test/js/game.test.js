@@ -1,14 +1,13 @@
 // Plays the example game in Chromium. The arguments are the command line of `leasehold demo`.
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { get } from "node:http";
-import { createInterface } from "node:readline";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { LeaseholdClient } from "../../../../../clients/typescript/src/index.js";
 import { launchBrowser } from "./browser.js";
+import { startDemo } from "./demo-process.js";
 import { openGame } from "./game-page.js";
 
 const MARKUP = "<img src=x onerror=x()>";
@@ -17,16 +16,7 @@ const DESKTOP = { width: 1120, height: 710 };
 const PHONE = { width: 375, height: 600 };
 
 test("several players share a world across a worker kill", async (context) => {
-  const demo = spawn(process.argv[2], process.argv.slice(3), { stdio: ["pipe", "pipe", "inherit"] });
-  context.after(() => demo.kill());
-  const lines = createInterface({ input: demo.stdout })[Symbol.asyncIterator]();
-  const readUntil = async (pattern) => {
-    for (let line = await lines.next(); !line.done; line = await lines.next()) {
-      console.log(line.value);
-      if (pattern.test(line.value)) return line.value.match(pattern)[0];
-    }
-    assert.fail(`the demo ended without printing ${pattern}`);
-  };
+  const { demo, readUntil } = startDemo(context);
   const url = await readUntil(/http:\/\/[\d.:]+/);
   const adminToken = readFileSync(await readUntil(/(?<=Admin token: ).+/), "utf8").trim();
   await readUntil(/Recovered in \d+ ms/);

@@ -1,5 +1,7 @@
 package dev.leasehold.cli.demo;
 
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.random.RandomGenerator;
 import dev.leasehold.client.CallOptions;
 import dev.leasehold.client.LeaseholdClient;
 import dev.leasehold.client.RefusedException;
@@ -12,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Bots in the example world that keep taking its only sword from the floor and dropping it again.
+ * Bots in the example world that walk around, and keep taking its only sword from the floor and dropping it again.
  */
 final class SwordRace {
   static final String ROOM = "room/square";
@@ -20,6 +22,7 @@ final class SwordRace {
 
   private static final List<String> BOT_NAMES = List.of("Ada", "Bors", "Cai", "Dara");
   private static final Duration ATTEMPT_INTERVAL = Duration.ofMillis(100);
+  private static final int ATTEMPTS_PER_WALK = 10;
 
   final AtomicInteger moveCount = new AtomicInteger();
   final AtomicInteger commandCount = new AtomicInteger();
@@ -47,7 +50,11 @@ final class SwordRace {
   }
 
   private void runBot(String name) {
-    while (!isStopping) {
+    for (int attempt = 0; !isStopping; attempt++) {
+      if (attempt % ATTEMPTS_PER_WALK == 0) {
+        RandomGenerator random = ThreadLocalRandom.current();
+        sendCommand(name, "walk", Map.of("x", random.nextInt(2, 10), "y", random.nextInt(2, 10)));
+      }
       if (takeSword(name)) {
         sendCommand(name, "drop", Map.of("item", SWORD));
         moveCount.addAndGet(2);
@@ -69,7 +76,7 @@ final class SwordRace {
     }
   }
 
-  private void sendCommand(String name, String method, Map<String, String> arguments) {
+  private void sendCommand(String name, String method, Map<String, ?> arguments) {
     String player = "player/bot-" + name;
     commandCount.incrementAndGet();
     client.call(player, method, arguments, CallOptions.DEFAULTS.withCaller(player));

@@ -291,9 +291,7 @@ declare module "leasehold" {
   }
 
   /** Declares the type that `scripts/<type>.js` exports as its default. */
-  export function defineObject<S = Record<string, any>, V = Record<string, any>>(
-    definition: ObjectDefinition<S, V>,
-  ): ObjectDefinition<S, V>;
+  export function defineObject<S = any, V = any>(definition: ObjectDefinition<S, V>): ObjectDefinition<S, V>;
 }
 
 declare const console: Record<

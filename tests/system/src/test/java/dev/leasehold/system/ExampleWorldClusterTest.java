@@ -14,7 +14,7 @@ import javax.xml.parsers.DocumentBuilderFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The commands that start their own cluster with the example world. */
+/** The benchmarks, which start their own clusters. */
 class ExampleWorldClusterTest {
   @TempDir Path directory;
 
@@ -148,31 +148,5 @@ class ExampleWorldClusterTest {
     assertThat(report.get("measurements"))
         .anyMatch(row -> row.get("recordsPerSecond").doubleValue() > 0);
     assertThat(report.at("/measurements/0/threadUsage/leader")).isNotEmpty();
-  }
-
-  @Test
-  void demoServesPlayableGame() throws Exception {
-    String home = System.getProperty("leasehold.home");
-    Path outputFile = directory.resolve("game.log");
-    Process process =
-        new ProcessBuilder(
-                "node",
-                Path.of(home, "tests/system/src/test/js/game.test.js").toString(),
-                Path.of(System.getProperty("java.home"), "bin/java").toString(),
-                "-XX:TieredStopAtLevel=1",
-                "-Dleasehold.home=" + home,
-                "-cp",
-                System.getProperty("java.class.path"),
-                Main.class.getName(),
-                "demo",
-                "--port=0")
-            .redirectErrorStream(true)
-            .redirectOutput(outputFile.toFile())
-            .start();
-    if (!process.waitFor(3, TimeUnit.MINUTES)) {
-      process.descendants().forEach(ProcessHandle::destroyForcibly);
-      process.destroyForcibly();
-    }
-    assertThat(process.waitFor()).as(Files.readString(outputFile)).isZero();
   }
 }

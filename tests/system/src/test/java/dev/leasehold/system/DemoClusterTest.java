@@ -1,0 +1,50 @@
+package dev.leasehold.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.leasehold.cli.Main;
+import dev.leasehold.transport.machine.Ports;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import javax.xml.parsers.DocumentBuilderFactory;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Plays the example game of {@code leasehold demo} in a browser. */
+class DemoClusterTest {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"game.test.js", "game-3d.test.js"})
+  void demoServesPlayableGame(String testFile) throws Exception {
+    String home = System.getProperty("leasehold.home");
+    Path outputFile = directory.resolve("game.log");
+    Process process =
+        new ProcessBuilder(
+                "node",
+                Path.of(home, "tests/system/src/test/js", testFile).toString(),
+                Path.of(System.getProperty("java.home"), "bin/java").toString(),
+                "-XX:TieredStopAtLevel=1",
+                "-Dleasehold.home=" + home,
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName(),
+                "demo",
+                "--port=0")
+            .redirectErrorStream(true)
+            .redirectOutput(outputFile.toFile())
+            .start();
+    if (!process.waitFor(3, TimeUnit.MINUTES)) {
+      process.descendants().forEach(ProcessHandle::destroyForcibly);
+      process.destroyForcibly();
+    }
+    assertThat(process.waitFor()).as(Files.readString(outputFile)).isZero();
+  }
+}
