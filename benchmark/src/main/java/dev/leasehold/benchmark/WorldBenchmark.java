@@ -75,7 +75,7 @@ public final class WorldBenchmark {
     this.progress = progress;
     workload = options.workload();
     tickingObjects = workload.listTickingObjects();
-    installer = new WorldInstaller(cluster, workload);
+    installer = new WorldInstaller(cluster, workload, options.hasZones());
     sampler = new ClusterSampler(cluster);
     injector = new FaultInjector(cluster, sampler, tickingObjects, violations);
     reader = new BatchReader(cluster.getApi(), workload.listLargeObjects());

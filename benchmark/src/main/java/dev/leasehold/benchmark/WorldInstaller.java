@@ -1,5 +1,7 @@
 package dev.leasehold.benchmark;
 
+import dev.leasehold.benchmark.access.ClusterApi;
+import dev.leasehold.benchmark.zone.ZoneBenchmark;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.leasehold.admin.client.AdminException;
@@ -18,7 +20,7 @@ import java.util.stream.IntStream;
  * Deploys and imports a workload's world. A marker object records the installed layout and state
  * version, so that a cluster can be used for further runs.
  */
-final class WorldInstaller {
+public final class WorldInstaller {
   private static final String MARKER_ID = "benchmark/marker";
   private static final String DEFINITION_START = "export default defineObject({";
 
@@ -27,7 +29,7 @@ final class WorldInstaller {
   private final Map<String, String> sources;
   private int stateVersion = 1;
 
-  WorldInstaller(TargetCluster cluster, Workload workload) throws IOException {
+  WorldInstaller(TargetCluster cluster, Workload workload, boolean hasZones) throws IOException {
     this.cluster = cluster;
     this.workload = workload;
     sources = workload.readScripts();
@@ -37,6 +39,16 @@ final class WorldInstaller {
             path.startsWith("scripts/lib/")
                 ? source
                 : source.replace("from \"leasehold\"", "from \"./lib/instrumented.js\""));
+    if (hasZones) {
+      sources.putAll(ZoneBenchmark.readScripts());
+    }
+  }
+
+  /** Returns whether a benchmark has imported its world, and has then started the ticks. */
+  public static boolean isWorldTicking(ClusterApi api) {
+    return api.hasRelease()
+        && api.call(MARKER_ID, "isImported", Map.of()).booleanValue()
+        && !api.getStatus().required("ticksPaused").booleanValue();
   }
 
   /** Leaves ticks paused. Returns the duration of the import, which is zero if none was needed. */

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param workload that of {@code definition}
  * @param description names the workload and the cluster's special settings in the report
+ * @param hasZones whether the release also has the scripts of {@code bench zone}
  * @param loadFactor multiplies the command rate alone
  * @param faultDuration the least time for which each fault is observed
  * @param repairDuration the least time for which the repair after it is observed
@@ -25,6 +26,7 @@ public record WorldOptions(
     WorkloadDefinition definition,
     Workload workload,
     String description,
+    boolean hasZones,
     double loadFactor,
     long seed,
     Duration warmUp,

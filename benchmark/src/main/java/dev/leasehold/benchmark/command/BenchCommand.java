@@ -144,6 +144,11 @@ public final class BenchCommand implements ExtensionCommand {
           "Give the objects of each district a partition key. Players then travel between districts.")
   private boolean usesPartitionKeys;
 
+  @Option(
+      names = "--with-zones",
+      description = "Also deploy the scripts that 'bench zone --beside-world' needs.")
+  private boolean hasZones;
+
   @Mixin private final GeneratorOptions generatorOptions = new GeneratorOptions();
   @Mixin private final FaultOptions faultOptions = new FaultOptions();
   @Mixin private final ClusterSizeOptions sizeOptions = new ClusterSizeOptions();
@@ -219,6 +224,7 @@ public final class BenchCommand implements ExtensionCommand {
         definition,
         workload,
         describeRun(),
+        hasZones,
         loadFactor,
         seed,
         BenchSupport.parseSeconds("--warm-up", warmUpSeconds),

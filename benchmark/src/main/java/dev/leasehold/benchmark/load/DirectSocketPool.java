@@ -119,6 +119,14 @@ public final class DirectSocketPool implements SocketPool {
     }
   }
 
+  /** While {@code isReading} is false, the socket's input stays in the kernel. */
+  public void setReading(int socketId, boolean isReading) {
+    Channel channel = channels.get(socketId);
+    if (channel != null) {
+      channel.config().setAutoRead(isReading);
+    }
+  }
+
   @Override
   public void requestEcho() {
     loop.execute(listener::onEcho);

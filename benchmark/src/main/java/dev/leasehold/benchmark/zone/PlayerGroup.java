@@ -1,5 +1,6 @@
 package dev.leasehold.benchmark.zone;
 
+import java.util.LinkedHashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.leasehold.benchmark.access.TargetCluster;
@@ -37,6 +38,9 @@ final class PlayerGroup implements SocketPool.Listener, ZonePlayer.MoveListener 
   /** One of this many players times the moves of the others. Every player times its own. */
   private static final int TIMING_INTERVAL = 16;
 
+  /** One of this many players can be slow. */
+  private static final int SLOW_INTERVAL = 10;
+
   /** What the groups have measured in one phase. */
   static final class Measurement {
     final LatencySummary.Recorder moveDelays = new LatencySummary.Recorder();
@@ -50,8 +54,8 @@ final class PlayerGroup implements SocketPool.Listener, ZonePlayer.MoveListener 
 
   private final EventLoop loop;
   private final TargetCluster cluster;
-  private final SocketPool sockets;
-  private final List<ZonePlayer> allPlayers;
+  private final DirectSocketPool sockets;
+  private final Map<String, ZonePlayer> allPlayers;
   private final List<ZonePlayer> players;
   private final Violations violations;
   private final ArrayDeque<Integer> disconnectedIndexes = new ArrayDeque<>();
@@ -64,7 +68,7 @@ final class PlayerGroup implements SocketPool.Listener, ZonePlayer.MoveListener 
   PlayerGroup(
       EventLoop loop,
       TargetCluster cluster,
-      List<ZonePlayer> allPlayers,
+      Map<String, ZonePlayer> allPlayers,
       List<ZonePlayer> players,
       Violations violations)
       throws IOException {
@@ -87,10 +91,19 @@ final class PlayerGroup implements SocketPool.Listener, ZonePlayer.MoveListener 
     return readOnLoop(() -> watchingIndexes.cardinality() == players.size());
   }
 
-  /** Returns what {@code reader} gives for each player, by ID. */
+  /** Returns what {@code reader} gives for each player, by ID and in order. */
   <T> Map<String, T> readPlayers(Function<ZonePlayer, T> reader) {
     return readOnLoop(
-        () -> players.stream().collect(Collectors.toMap(player -> player.id, reader)));
+        () -> players.stream().collect(Collectors.toMap(player -> player.id, reader, (first, _) -> first, LinkedHashMap::new)));
+  }
+
+  void setSlowPlayersReading(boolean isReading) {
+    loop.execute(
+        () -> {
+          for (int index = 1; index < players.size(); index += SLOW_INTERVAL) {
+            sockets.setReading(index, isReading);
+          }
+        });
   }
 
   private <T> T readOnLoop(Supplier<T> reader) {
@@ -129,8 +142,8 @@ final class PlayerGroup implements SocketPool.Listener, ZonePlayer.MoveListener 
   private void sendSignal(int index, int zoneIndex, String name, String arguments) {
     sendText(
         index,
-        "{\"op\":\"signal\",\"object\":\"zone/"
-            + zoneIndex
+        "{\"op\":\"signal\",\"object\":\""
+            + ZoneLayout.formatZoneId(zoneIndex)
             + "\",\"signal\":\""
             + name
             + "\",\"args\":"
@@ -150,8 +163,8 @@ final class PlayerGroup implements SocketPool.Listener, ZonePlayer.MoveListener 
     players.get(index).clearEntities();
     sendText(
         index,
-        "{\"id\":1,\"op\":\"watch\",\"object\":\"zone/"
-            + players.get(index).zoneIndex
+        "{\"id\":1,\"op\":\"watch\",\"object\":\""
+            + ZoneLayout.formatZoneId(players.get(index).zoneIndex)
             + "\",\"view\":\"nearby\"}");
   }
 

@@ -1,5 +1,8 @@
 package dev.leasehold.benchmark.zone;
 
+import dev.leasehold.benchmark.WorldInstaller;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.benchmark.access.ClusterApi;
@@ -60,20 +63,30 @@ public final class ZoneBenchmark {
     ZONE_COMMANDS,
     /** A service floods one zone with signals, and commands go to that zone. */
     FLOOD,
+    /** A tenth of the players read nothing, and commands go to the zones. */
+    SLOW_CLIENTS,
     /** One zone moves to another worker once a second, and commands go to that zone. */
     MOVE,
     /** The worker of one zone is killed. */
     KILL
   }
 
-  /** {@code duration} applies to each of {@code phases}. */
+  /**
+   * The parameters of a run.
+   *
+   * @param playerCount that of all parts together
+   * @param duration applies to each of {@code phases}
+   * @param partIndex selects this process's share of the players, from 0
+   * @param followsWorld whether a world benchmark deploys the scripts, and its load starts the run
+   */
   public record Options(
       int playerCount,
       int npcsPerPlayer,
       boolean isCrowd,
       Duration warmUp,
       Duration duration,
-      List<Phase> phases) {}
+      List<Phase> phases,
+ int partIndex, int partCount, boolean followsWorld) {}
 
   private final TargetCluster cluster;
   private final ClusterApi api;
@@ -81,6 +94,7 @@ public final class ZoneBenchmark {
   private final Options options;
   private final ZoneLayout layout;
   private final Consumer<String> progress;
+  private final Rendezvous rendezvous;
   private final Violations violations = new Violations();
   private final List<PlayerGroup> groups = new ArrayList<>();
 
@@ -89,6 +103,7 @@ public final class ZoneBenchmark {
     this.options = options;
     this.progress = progress;
     api = cluster.getApi();
+    rendezvous = new Rendezvous(api, options.partIndex(), options.partCount());
     sampler = new ClusterSampler(cluster);
     layout =
         options.isCrowd()
@@ -96,21 +111,21 @@ public final class ZoneBenchmark {
             : ZoneLayout.createSpread(options.playerCount() * (1 + options.npcsPerPlayer()));
   }
 
-  public ZoneReport run() throws IOException, InterruptedException {
-    Map<String, String> scripts = ScriptResources.readScripts(ZoneBenchmark.class, "zone");
+  /** Returns the scripts, whose types no other benchmark world has. */
+  public static Map<String, String> readScripts() throws IOException {
+    Map<String, String> scripts = ScriptResources.readScripts(ZoneBenchmark.class, "area", "rendezvous");
     scripts.putAll(ScriptResources.readScripts(ViewBenchmark.class, "counter"));
-    api.deploy(scripts);
-    int npcCount =
-        Math.ceilDiv(options.playerCount() * options.npcsPerPlayer(), layout.getZoneCount());
-    forEachZone(
-        index ->
-            api.call(
-                ZoneLayout.formatZoneId(index), "configure", layout.describeZone(index, npcCount)));
-    int threadCount = Math.ceilDiv(options.playerCount(), PLAYERS_PER_THREAD);
+    return scripts;
+  }
+
+  public ZoneReport run() throws IOException, InterruptedException {
+    installZones();
+    int threadCount = Math.ceilDiv(countOwnPlayers(), PLAYERS_PER_THREAD);
     EventLoopGroup threads = NettySupport.createGroup(threadCount);
     try (LeaseholdClient client =
         LeaseholdClient.builder(cluster.getGatewayUrls(), api::getToken).build()) {
       connectPlayers(threads, threadCount);
+      rendezvous.waitForParts("connected");
       progress.accept("Warming up");
       sendCommands(client, Phase.ZONE_COMMANDS, options.warmUp().dividedBy(2));
       sendCommands(client, Phase.STEADY, options.warmUp().dividedBy(2));
@@ -132,39 +147,77 @@ public final class ZoneBenchmark {
     }
   }
 
+  private void installZones() throws IOException {
+    if (options.followsWorld()) {
+      progress.accept("Waiting for the load of 'bench --with-zones'");
+      waitUntil("the world's load began", Duration.ofHours(1), () -> WorldInstaller.isWorldTicking(api));
+    } else if (options.partIndex() > 0) {
+      waitUntil("part 1 deployed the scripts", Duration.ofMinutes(5), api::hasRelease);
+    } else if (api.hasRelease()) {
+      throw new IOException("the cluster runs another world, which the benchmark would replace");
+    } else {
+      api.deploy(readScripts());
+    }
+    if (options.partIndex() == 0) {
+      int npcCount =
+          Math.ceilDiv(options.playerCount() * options.npcsPerPlayer(), layout.getZoneCount());
+      forEachZone(
+          index ->
+              api.call(
+                  ZoneLayout.formatZoneId(index), "configure", layout.describeZone(index, npcCount)));
+    }
+    rendezvous.waitForParts("installed");
+  }
+
+  private void waitUntil(String event, Duration timeout, BooleanSupplier condition) throws IOException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new IOException(
+            "%d s passed before %s; violations: %s".formatted(timeout.toSeconds(), event, violations.getExamples()));
+      }
+      Polling.sleepFor(Duration.ofMillis(250));
+    }
+  }
+
+  /** A part has every player whose number, modulo the count of parts, is its index. */
+  private int countOwnPlayers() {
+    return Math.ceilDiv(options.playerCount() - options.partIndex(), options.partCount());
+  }
+
   private void forEachZone(IntConsumer action) {
     Parallel.forEachIndex(layout.getZoneCount(), 16, action);
   }
 
   private void connectPlayers(EventLoopGroup threads, int threadCount) throws IOException {
-    progress.accept("Connecting " + options.playerCount() + " players");
-    ZonePlayer[] created = new ZonePlayer[options.playerCount()];
+    progress.accept("Connecting " + countOwnPlayers() + " players");
+    ZonePlayer[] created = new ZonePlayer[countOwnPlayers()];
     Parallel.forEachIndex(
         created.length,
         16,
-        index ->
-            created[index] =
-                new ZonePlayer(index, api.createPlayerToken(ZonePlayer.ID_PREFIX + index), layout));
+        index -> {
+          int number = index * options.partCount() + options.partIndex();
+          created[index] = new ZonePlayer(number, api.createPlayerToken(ZonePlayer.ID_PREFIX + number), layout);
+        });
     List<ZonePlayer> players = List.of(created);
+    Map<String, ZonePlayer> playersById = players.stream().collect(Collectors.toMap(player -> player.id, player -> player));
     for (int index = 0; index < threadCount; index++) {
       groups.add(
           new PlayerGroup(
               threads.next(),
               cluster,
-              players,
+              playersById,
               players.subList(
                   index * players.size() / threadCount, (index + 1) * players.size() / threadCount),
               violations));
       groups.getLast().start();
     }
-    long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(2);
-    while (!groups.stream().allMatch(PlayerGroup::isWatching)) {
-      if (System.nanoTime() - deadlineNanos > 0) {
-        throw new IOException(
-            "Not every player has its view after 2 minutes: " + violations.getExamples());
-      }
-      Polling.sleepFor(Duration.ofMillis(100));
-    }
+    waitUntil("every player had its view", Duration.ofMinutes(2), () -> groups.stream().allMatch(PlayerGroup::isWatching));
+  }
+
+  /** The processes of a remote cluster report their CPU time only in their metrics. */
+  private Sample takeSample() {
+    return cluster.isLocal() ? sampler.takeResourceSample() : sampler.takeSample();
   }
 
   private ZoneReport.Phase measurePhase(LeaseholdClient client, Phase phase)
@@ -172,12 +225,13 @@ public final class ZoneBenchmark {
     long floodCount = readFloodCount();
     var measurement = new PlayerGroup.Measurement();
     groups.forEach(group -> group.measurement = measurement);
-    Sample start = sampler.takeResourceSample();
+    Sample start = takeSample();
     var commands =
         CompletableFuture.supplyAsync(
             () -> sendCommands(client, phase, options.duration()), Thread::startVirtualThread);
     switch (phase) {
       case STEADY, ZONE_COMMANDS -> {}
+      case SLOW_CLIENTS -> groups.forEach(group -> group.setSlowPlayersReading(false));
       case FLOOD -> {
         try (var _ = new SignalFlood(cluster, FIRST_ZONE)) {
           commands.join();
@@ -205,17 +259,18 @@ public final class ZoneBenchmark {
       }
     }
     LatencySummary commandLatency = commands.join();
-    ClusterUsage usage = ClusterUsage.computeBetween(start, sampler.takeResourceSample());
+    ClusterUsage usage = ClusterUsage.computeBetween(start, takeSample());
     groups.forEach(group -> group.measurement = new PlayerGroup.Measurement());
+    groups.forEach(group -> group.setSlowPlayersReading(true));
     long signalCount =
         measurement.sentCount.sum() + (phase == Phase.FLOOD ? readFloodCount() - floodCount : 0);
-    Polling.sleepFor(phase == Phase.FLOOD ? SETTLE_TIME : Duration.ZERO);
+    Polling.sleepFor(phase == Phase.FLOOD || phase == Phase.SLOW_CLIENTS ? SETTLE_TIME : Duration.ZERO);
     return new ZoneReport.Phase(
         phase.name().toLowerCase(Locale.ROOT).replace('_', '-'),
         signalCount / usage.seconds(),
         usage.sumCores(),
         usage.generatorCores(),
-        measurement.receivedBytes.sum() / usage.seconds() / options.playerCount(),
+        measurement.receivedBytes.sum() / usage.seconds() / countOwnPlayers(),
         measurement.moveDelays.summarize(),
         measurement.maxOwnDelayNanos.get() / 1e6,
         commandLatency);
@@ -238,7 +293,7 @@ public final class ZoneBenchmark {
             RandomGenerator random = ThreadLocalRandom.current();
             switch (phase) {
               case STEADY, KILL -> client.call("counter/" + random.nextInt(100), "increment", null);
-              case ZONE_COMMANDS ->
+              case ZONE_COMMANDS, SLOW_CLIENTS ->
                   client.call(
                       ZoneLayout.formatZoneId(random.nextInt(layout.getZoneCount())),
                       "count",
@@ -253,10 +308,14 @@ public final class ZoneBenchmark {
   }
 
   /** Stops all movement, compares each client's view, and returns their mean size. */
-  private double checkViews() {
+  private double checkViews() throws IOException {
+    rendezvous.waitForParts("measured");
     groups.forEach(group -> group.isWalking = false);
+    if (options.partIndex() == 0) {
     forEachZone(
         index -> api.call(ZoneLayout.formatZoneId(index), "configure", Map.of("isFrozen", true)));
+    }
+    rendezvous.waitForParts("frozen");
     Polling.sleepFor(SETTLE_TIME);
     Map<String, List<Integer>> positions = new ConcurrentHashMap<>();
     forEachZone(
@@ -277,50 +336,35 @@ public final class ZoneBenchmark {
                                 .toList());
                       }
                     }));
-    groups.forEach(group -> positions.putAll(group.readPlayers(ZonePlayer::getPosition)));
-    NavigableMap<Integer, List<String>> idsByX =
-        positions.keySet().stream()
-            .collect(
-                Collectors.groupingBy(
-                    id -> requireNonNull(positions.get(id)).getFirst(),
-                    TreeMap::new,
-                    Collectors.toList()));
-    int radius = ZoneLayout.RADIUS * ZonePlayer.SCALE;
-    LongAdder entityCount = new LongAdder();
+    addPlayerPositions(positions);
+    var verifier = new ViewVerifier(positions, violations);
+    long entityCount = 0;
     for (PlayerGroup group : groups) {
-      group
-          .readPlayers(ZonePlayer::listEntities)
-          .forEach(
-              (playerId, actual) -> {
-                List<Integer> center = requireNonNull(positions.get(playerId));
-                Map<String, List<Integer>> expected = new HashMap<>();
-                for (List<String> ids :
-                    idsByX
-                        .subMap(center.getFirst() - radius, true, center.getFirst() + radius, true)
-                        .values()) {
-                  for (String id : ids) {
-                    List<Integer> position = requireNonNull(positions.get(id));
-                    long x = (long) position.get(0) - center.get(0);
-                    long z = (long) position.get(2) - center.get(2);
-                    if (x * x + z * z <= (long) radius * radius) {
-                      expected.put(id, position);
-                    }
-                  }
-                }
-                entityCount.add(actual.size());
-                if (!actual.equals(expected)) {
-                  List<String> differences =
-                      Stream.concat(actual.keySet().stream(), expected.keySet().stream())
-                          .distinct()
-                          .filter(id -> !Objects.equals(actual.get(id), expected.get(id)))
-                          .limit(3)
-                          .map(
-                              id -> id + " at " + actual.get(id) + ", expected " + expected.get(id))
-                          .toList();
-                  violations.add(playerId + " sees " + differences);
-                }
-              });
+      for (var view : group.readPlayers(ZonePlayer::listEntities).entrySet()) {
+        verifier.verifyView(view.getKey(), view.getValue());
+        entityCount += view.getValue().size();
+      }
     }
-    return entityCount.doubleValue() / options.playerCount();
+    rendezvous.waitForParts("verified");
+    return (double) entityCount / countOwnPlayers();
+  }
+
+  /** A player's walk follows from its number, so the parts exchange only their counts of moves. */
+  private void addPlayerPositions(Map<String, List<Integer>> positions) throws IOException {
+    String ownCounts =
+        groups.stream()
+            .flatMap(group -> group.readPlayers(ZonePlayer::getMoveCount).values().stream())
+            .map(String::valueOf)
+            .collect(Collectors.joining(","));
+    List<String> countsByPart = rendezvous.exchangeData("stopped", ownCounts);
+    for (int partIndex = 0; partIndex < countsByPart.size(); partIndex++) {
+      int number = partIndex;
+      for (String moveCount : countsByPart.get(partIndex).split(",", -1)) {
+        var player = new ZonePlayer(number, "", layout);
+        IntStream.range(0, Integer.parseInt(moveCount)).forEach(_ -> player.advance(0));
+        positions.put(player.id, player.getPosition());
+        number += options.partCount();
+      }
+    }
   }
 }

@@ -32,7 +32,7 @@ record ZoneLayout(int zonesPerSide, double zoneSize) {
   }
 
   static String formatZoneId(int index) {
-    return "zone/" + index;
+    return "area/" + index;
   }
 
   int findZone(double x, double z) {
@@ -62,6 +62,6 @@ record ZoneLayout(int zonesPerSide, double zoneSize) {
         "neighborIds",
         neighborIds,
         "npcCount",
-        npcCount);
+        npcCount, "isFrozen", false);
   }
 }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * move, so that each receiver can tell how old the move is. It belongs to one thread.
  */
 final class ZonePlayer {
-  static final String ID_PREFIX = "player/";
+  static final String ID_PREFIX = "walker/";
   static final int SCALE = SpatialUpdate.SCALE;
 
   private static final double METRES_PER_MOVE = 0.5;
@@ -72,6 +72,10 @@ final class ZonePlayer {
     direction = random.nextDouble(2 * Math.PI);
   }
 
+  int getMoveCount() {
+    return moveNumber;
+  }
+
   int findZone() {
     return layout.findZone(x, z);
   }
@@ -117,9 +121,9 @@ final class ZonePlayer {
     entitiesBySlot.clear();
   }
 
-  /** Applies a binary update. Only if {@code timesOthers} are other players' moves reported. */
+  /** Applies a binary update. Only if {@code timesOthers} are the moves of the other {@code players}, which are those of this process, reported. */
   void applyUpdate(
-      ByteReader input, List<ZonePlayer> players, boolean timesOthers, MoveListener listener) {
+      ByteReader input, Map<String, ZonePlayer> players, boolean timesOthers, MoveListener listener) {
     long nowNanos = System.nanoTime();
     input.readByte();
     input.skipBytes(input.readByte());
@@ -154,17 +158,11 @@ final class ZonePlayer {
     }
   }
 
-  private void addEntity(int slot, String entityId, List<ZonePlayer> players) {
+  private void addEntity(int slot, String entityId, Map<String, ZonePlayer> players) {
     while (entitiesBySlot.size() <= slot) {
       entitiesBySlot.add(null);
     }
-    entitiesBySlot.set(
-        slot,
-        new Entity(
-            entityId,
-            entityId.startsWith(ID_PREFIX)
-                ? players.get(Integer.parseInt(entityId.substring(ID_PREFIX.length())))
-                : null));
+    entitiesBySlot.set(slot, new Entity(entityId, players.get(entityId)));
   }
 
   /** A move that a later one has replaced counts until that one arrives. */

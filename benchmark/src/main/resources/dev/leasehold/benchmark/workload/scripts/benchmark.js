@@ -10,6 +10,8 @@ export default defineObject({
       Object.assign(ctx.state, fields);
     },
 
+    isImported: (ctx) => ctx.state.isImported === true,
+
     /** Returns the length of the chain. @param ctx @param {{ids: string[]}} args */
     async callChain(ctx, { ids }) {
       ctx.state.chainCount += 1;
