@@ -73,7 +73,10 @@ serveParent({
       players.set(player.id, player);
       player.room = await client.joinById(roomIds[player.roomIndex], { id: player.id, x: player.x, z: player.z });
       // A WebSocket frame of this size has a header of 4 bytes.
-      player.room.connection.transport.ws.addEventListener("message", ({ data }) => (receivedBytes += 4 + data.byteLength));
+      player.room.connection.transport.ws.addEventListener(
+        "message",
+        ({ data }) => (receivedBytes += 4 + data.byteLength),
+      );
       if (Math.floor(index / roomIds.length) % TIMING_INTERVAL === 0) player.timeMovesOfOthers();
     }
   },

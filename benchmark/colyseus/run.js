@@ -20,7 +20,10 @@ const SETTLE_TIME_MS = 2000;
 const { values } = parseArgs({
   options: Object.fromEntries(Object.keys(DEFAULTS).map((name) => [name, { type: "string" }])),
 });
-const options = { ...DEFAULTS, ...Object.fromEntries(Object.entries(values).map(([name, text]) => [name, Number(text)])) };
+const options = {
+  ...DEFAULTS,
+  ...Object.fromEntries(Object.entries(values).map(([name, text]) => [name, Number(text)])),
+};
 const playersPerRoom = options["players-per-room"];
 const npcCount = playersPerRoom * options["npcs-per-player"];
 const roomCount = Math.max(1, Math.round(options.players / playersPerRoom / options.processes));
@@ -40,7 +43,9 @@ function computeRoomSize(entityCount, inSightCount) {
 async function startProcesses(file) {
   const env = { ...process.env, NODE_ENV: "production" };
   const execArgv = [...process.execArgv, "--max-semi-space-size=64"];
-  const children = Array.from({ length: options.processes }, () => fork(new URL(file, import.meta.url), { env, execArgv }));
+  const children = Array.from({ length: options.processes }, () =>
+    fork(new URL(file, import.meta.url), { env, execArgv }),
+  );
   for (const child of children) {
     child.on("exit", (code) => {
       throw new Error(`${file} exited with the code ${code}`);
@@ -69,7 +74,10 @@ await sleep(1000 * options["warm-up"]);
 
 const takeSample = async () => {
   const timeMs = performance.now();
-  const [serverSeconds, generators] = await Promise.all([askServers("readCpuSeconds"), askGenerators("takeMeasurement")]);
+  const [serverSeconds, generators] = await Promise.all([
+    askServers("readCpuSeconds"),
+    askGenerators("takeMeasurement"),
+  ]);
   const generatorSeconds = sumValues(generators, ({ cpuSeconds }) => cpuSeconds);
   return { timeMs, serverSeconds: sumValues(serverSeconds), generatorSeconds, generators };
 };

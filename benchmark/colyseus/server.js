@@ -121,7 +121,11 @@ class ZoneRoom extends Room {
 serveParent({
   /** Returns the server's URL and the IDs of its rooms. */
   async startServer({ roomCount, size, npcCount, port }) {
-    const server = defineServer({ transport: new WebSocketTransport(), rooms: { zone: defineRoom(ZoneRoom) }, greet: false });
+    const server = defineServer({
+      transport: new WebSocketTransport(),
+      rooms: { zone: defineRoom(ZoneRoom) },
+      greet: false,
+    });
     await server.listen(port, "127.0.0.1");
     for (let index = 0; index < roomCount; index++) {
       await matchMaker.createRoom("zone", { size, npcCount });

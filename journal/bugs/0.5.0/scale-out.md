@@ -18,19 +18,18 @@
 
 **Fix.** A called object's prepared changes are outside its state, so only a provisional state stops them (`Activation.hasProvisionalState`).
 
-## A sender's move reorders its signals (open)
+## A sender's move reorders its signals
 
 **Found by** `run.mjs --volatile --resize --faults latency`, seed 305: signal 137 of an object ran after its signal 141.
 
 **Cause.** Signals that have passed the commit gate wait in the route of the sender's worker. The next owner has a route of its own.
 
-**Possible fixes.** The receiver drops a signal whose sender's epoch is below the last that it has seen, which turns the reordering into a loss. Or receivers acknowledge signals,
-and the unacknowledged ones move with their sender.
+**Fix.** See [volatile.md](volatile.md#a-senders-move-reordered-its-signals).
 
-## A signal overtakes a deployment's access rules (open)
+## A signal overtakes a deployment's access rules
 
 The operator's reply can precede the worker's copy of the settings, and signals bypass the leader. The test that showed this was first changed to make a call before the signal. The
-independent check judged that weaker, so the original case is back, and passes with the present timing. A variant that delays the link to the worker by 30 ms is an expected failure. A deployment could wait until every attached executor has confirmed the settings.
+independent check judged that weaker, so the original case is back, and passes with the present timing. A variant that delays the link to the worker by 30 ms failed until [deployments waited for the executors](volatile.md#a-signal-overtook-a-deployment).
 
 ## The planner moves objects after it has settled (open)
 

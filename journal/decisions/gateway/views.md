@@ -22,7 +22,7 @@ Only the chosen options were built. The others were rejected by reasoning, and h
 | Arrays | Myers' algorithm; or a greedy alignment | Greedy, in linear time, with a replacement of the container if that is shorter. Myers takes quadratic time on a reversed or rewritten array |
 | Patch format | A compact one; or RFC 6902 | The standard, at about 60 bytes per operation. Signals will need a binary form anyway |
 | A missing object | Wait for it, as a subscription does; or `not_found`, as a query does | `not_found`. Waiting would keep IDs of a player's choice active |
-| A hot swap that changes the value | Raise the version; or repeat it | Repeat it. Otherwise a watcher would change the versions that others see |
+| A hot swap that changes the value | Raise the version; or repeat it | First repeated, because a watcher would otherwise change the versions that others see. [Now raised](../../bugs/0.5.0/volatile.md#a-hot-swap-changed-a-views-value-at-the-same-version), whoever uses the object first |
 
 ## What the first version got wrong
 

@@ -1,13 +1,13 @@
 package dev.leasehold.benchmark;
 
-import dev.leasehold.benchmark.access.ClusterApi;
-import dev.leasehold.benchmark.zone.ZoneBenchmark;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.leasehold.admin.client.AdminException;
+import dev.leasehold.benchmark.access.ClusterApi;
 import dev.leasehold.benchmark.access.TargetCluster;
 import dev.leasehold.benchmark.workload.ScriptResources;
 import dev.leasehold.benchmark.workload.Workload;
+import dev.leasehold.benchmark.zone.ZoneBenchmark;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;

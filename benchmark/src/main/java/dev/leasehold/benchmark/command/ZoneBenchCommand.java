@@ -1,17 +1,17 @@
 package dev.leasehold.benchmark.command;
 
 import dev.leasehold.benchmark.access.TargetCluster;
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import dev.leasehold.cli.ClusterOptions;
 import dev.leasehold.benchmark.zone.ZoneBenchmark;
 import dev.leasehold.benchmark.zone.ZoneReport;
+import dev.leasehold.cli.ClusterOptions;
 import dev.leasehold.cli.OutputOptions;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -42,7 +42,8 @@ final class ZoneBenchCommand implements Callable<Integer> {
       names = "--phases",
       paramLabel = "NAME",
       split = ",",
-      description = "Of steady, zone-commands, flood, slow-clients, move and kill. Default: all, or with --url, steady.")
+      description =
+          "Of steady, zone-commands, flood, slow-clients, move and kill. Default: all, or with --url, steady.")
   private List<String> phaseNames = List.of();
 
   @Option(
@@ -63,12 +64,14 @@ final class ZoneBenchCommand implements Callable<Integer> {
       names = "--part",
       paramLabel = "I/N",
       defaultValue = "1/1",
-      description = "With --url: connect the Ith Nth of the players, and wait for the N - 1 other processes.")
+      description =
+          "With --url: connect the Ith Nth of the players, and wait for the N - 1 other processes.")
   private String part = "";
 
   @Option(
       names = "--beside-world",
-      description = "With --url: deploy nothing, and begin when the load of 'bench --with-zones' does.")
+      description =
+          "With --url: deploy nothing, and begin when the load of 'bench --with-zones' does.")
   private boolean followsWorld;
 
   @Mixin private final ClusterOptions clusterOptions = new ClusterOptions();
@@ -91,7 +94,9 @@ final class ZoneBenchCommand implements Callable<Integer> {
     List<ZoneBenchmark.Phase> phases =
         !phaseNames.isEmpty()
             ? phaseNames.stream().map(ZoneBenchCommand::parsePhase).toList()
-            : isRemote ? List.of(ZoneBenchmark.Phase.STEADY) : List.of(ZoneBenchmark.Phase.values());
+            : isRemote
+                ? List.of(ZoneBenchmark.Phase.STEADY)
+                : List.of(ZoneBenchmark.Phase.values());
     if (isRemote && phases.contains(ZoneBenchmark.Phase.KILL)) {
       throw new IllegalArgumentException("the phase kill needs the temporary cluster");
     } else if (!isRemote && (partCount > 1 || followsWorld)) {
@@ -104,7 +109,10 @@ final class ZoneBenchCommand implements Callable<Integer> {
             isCrowd,
             BenchSupport.parseSeconds("--warm-up", warmUpSeconds),
             BenchSupport.parseSeconds("--duration", durationSeconds),
-            phases, partNumber - 1, partCount, followsWorld);
+            phases,
+            partNumber - 1,
+            partCount,
+            followsWorld);
     Consumer<String> progress = BenchSupport.createProgressPrinter(output);
     BenchSupport.ClusterTask task =
         cluster -> {
@@ -113,11 +121,14 @@ final class ZoneBenchCommand implements Callable<Integer> {
           return report.violationCount() == 0 ? 0 : 1;
         };
     return isRemote
-        ? task.run(TargetCluster.connect(clusterOptions.createAdminClient(), clusterOptions.getCertificateAuthorityFile()))
+        ? task.run(
+            TargetCluster.connect(
+                clusterOptions.createAdminClient(), clusterOptions.getCertificateAuthorityFile()))
         : BenchSupport.runOnTemporaryCluster(
-        new BenchSupport.ClusterSettings(
-            sizeOptions.toClusterSize(3), /* usesTls= */ false, /* usesZones= */ false, null),
-        progress, task);
+            new BenchSupport.ClusterSettings(
+                sizeOptions.toClusterSize(3), /* usesTls= */ false, /* usesZones= */ false, null),
+            progress,
+            task);
   }
 
   private static ZoneBenchmark.Phase parsePhase(String name) {

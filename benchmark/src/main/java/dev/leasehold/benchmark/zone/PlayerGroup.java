@@ -1,6 +1,5 @@
 package dev.leasehold.benchmark.zone;
 
-import java.util.LinkedHashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.leasehold.benchmark.access.TargetCluster;
@@ -17,6 +16,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -94,7 +94,11 @@ final class PlayerGroup implements SocketPool.Listener, ZonePlayer.MoveListener 
   /** Returns what {@code reader} gives for each player, by ID and in order. */
   <T> Map<String, T> readPlayers(Function<ZonePlayer, T> reader) {
     return readOnLoop(
-        () -> players.stream().collect(Collectors.toMap(player -> player.id, reader, (first, _) -> first, LinkedHashMap::new)));
+        () ->
+            players.stream()
+                .collect(
+                    Collectors.toMap(
+                        player -> player.id, reader, (first, _) -> first, LinkedHashMap::new)));
   }
 
   void setSlowPlayersReading(boolean isReading) {

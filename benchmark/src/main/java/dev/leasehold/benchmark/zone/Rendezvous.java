@@ -1,8 +1,8 @@
 package dev.leasehold.benchmark.zone;
 
-import dev.leasehold.transport.machine.Polling;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.benchmark.access.ClusterApi;
+import dev.leasehold.transport.machine.Polling;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -37,7 +37,9 @@ final class ViewVerifier {
     List<Integer> center = requireNonNull(positions.get(playerId));
     Map<String, List<Integer>> expected = new HashMap<>();
     for (List<String> ids :
-        idsByX.subMap(center.getFirst() - RADIUS, true, center.getFirst() + RADIUS, true).values()) {
+        idsByX
+            .subMap(center.getFirst() - RADIUS, true, center.getFirst() + RADIUS, true)
+            .values()) {
       for (String id : ids) {
         List<Integer> position = requireNonNull(positions.get(id));
         long x = (long) position.get(0) - center.get(0);

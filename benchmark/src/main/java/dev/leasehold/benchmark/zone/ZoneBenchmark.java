@@ -1,10 +1,6 @@
 package dev.leasehold.benchmark.zone;
 
 import dev.leasehold.benchmark.WorldInstaller;
-import java.util.function.BooleanSupplier;
-import java.util.stream.IntStream;
-import static java.util.Objects.requireNonNull;
-
 import dev.leasehold.benchmark.access.ClusterApi;
 import dev.leasehold.benchmark.access.TargetCluster;
 import dev.leasehold.benchmark.feature.ViewBenchmark;
@@ -23,23 +19,19 @@ import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
 /**
  * Players walk at 10 Hz among NPCs, and each watches a spatial view. At the end, every client's
@@ -86,7 +78,9 @@ public final class ZoneBenchmark {
       Duration warmUp,
       Duration duration,
       List<Phase> phases,
- int partIndex, int partCount, boolean followsWorld) {}
+      int partIndex,
+      int partCount,
+      boolean followsWorld) {}
 
   private final TargetCluster cluster;
   private final ClusterApi api;
@@ -113,7 +107,8 @@ public final class ZoneBenchmark {
 
   /** Returns the scripts, whose types no other benchmark world has. */
   public static Map<String, String> readScripts() throws IOException {
-    Map<String, String> scripts = ScriptResources.readScripts(ZoneBenchmark.class, "area", "rendezvous");
+    Map<String, String> scripts =
+        ScriptResources.readScripts(ZoneBenchmark.class, "area", "rendezvous");
     scripts.putAll(ScriptResources.readScripts(ViewBenchmark.class, "counter"));
     return scripts;
   }
@@ -150,7 +145,8 @@ public final class ZoneBenchmark {
   private void installZones() throws IOException {
     if (options.followsWorld()) {
       progress.accept("Waiting for the load of 'bench --with-zones'");
-      waitUntil("the world's load began", Duration.ofHours(1), () -> WorldInstaller.isWorldTicking(api));
+      waitUntil(
+          "the world's load began", Duration.ofHours(1), () -> WorldInstaller.isWorldTicking(api));
     } else if (options.partIndex() > 0) {
       waitUntil("part 1 deployed the scripts", Duration.ofMinutes(5), api::hasRelease);
     } else if (api.hasRelease()) {
@@ -164,17 +160,21 @@ public final class ZoneBenchmark {
       forEachZone(
           index ->
               api.call(
-                  ZoneLayout.formatZoneId(index), "configure", layout.describeZone(index, npcCount)));
+                  ZoneLayout.formatZoneId(index),
+                  "configure",
+                  layout.describeZone(index, npcCount)));
     }
     rendezvous.waitForParts("installed");
   }
 
-  private void waitUntil(String event, Duration timeout, BooleanSupplier condition) throws IOException {
+  private void waitUntil(String event, Duration timeout, BooleanSupplier condition)
+      throws IOException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     while (!condition.getAsBoolean()) {
       if (System.nanoTime() - deadlineNanos > 0) {
         throw new IOException(
-            "%d s passed before %s; violations: %s".formatted(timeout.toSeconds(), event, violations.getExamples()));
+            "%d s passed before %s; violations: %s"
+                .formatted(timeout.toSeconds(), event, violations.getExamples()));
       }
       Polling.sleepFor(Duration.ofMillis(250));
     }
@@ -197,10 +197,12 @@ public final class ZoneBenchmark {
         16,
         index -> {
           int number = index * options.partCount() + options.partIndex();
-          created[index] = new ZonePlayer(number, api.createPlayerToken(ZonePlayer.ID_PREFIX + number), layout);
+          created[index] =
+              new ZonePlayer(number, api.createPlayerToken(ZonePlayer.ID_PREFIX + number), layout);
         });
     List<ZonePlayer> players = List.of(created);
-    Map<String, ZonePlayer> playersById = players.stream().collect(Collectors.toMap(player -> player.id, player -> player));
+    Map<String, ZonePlayer> playersById =
+        players.stream().collect(Collectors.toMap(player -> player.id, player -> player));
     for (int index = 0; index < threadCount; index++) {
       groups.add(
           new PlayerGroup(
@@ -212,7 +214,10 @@ public final class ZoneBenchmark {
               violations));
       groups.getLast().start();
     }
-    waitUntil("every player had its view", Duration.ofMinutes(2), () -> groups.stream().allMatch(PlayerGroup::isWatching));
+    waitUntil(
+        "every player had its view",
+        Duration.ofMinutes(2),
+        () -> groups.stream().allMatch(PlayerGroup::isWatching));
   }
 
   /** The processes of a remote cluster report their CPU time only in their metrics. */
@@ -264,7 +269,8 @@ public final class ZoneBenchmark {
     groups.forEach(group -> group.setSlowPlayersReading(true));
     long signalCount =
         measurement.sentCount.sum() + (phase == Phase.FLOOD ? readFloodCount() - floodCount : 0);
-    Polling.sleepFor(phase == Phase.FLOOD || phase == Phase.SLOW_CLIENTS ? SETTLE_TIME : Duration.ZERO);
+    Polling.sleepFor(
+        phase == Phase.FLOOD || phase == Phase.SLOW_CLIENTS ? SETTLE_TIME : Duration.ZERO);
     return new ZoneReport.Phase(
         phase.name().toLowerCase(Locale.ROOT).replace('_', '-'),
         signalCount / usage.seconds(),
@@ -312,8 +318,8 @@ public final class ZoneBenchmark {
     rendezvous.waitForParts("measured");
     groups.forEach(group -> group.isWalking = false);
     if (options.partIndex() == 0) {
-    forEachZone(
-        index -> api.call(ZoneLayout.formatZoneId(index), "configure", Map.of("isFrozen", true)));
+      forEachZone(
+          index -> api.call(ZoneLayout.formatZoneId(index), "configure", Map.of("isFrozen", true)));
     }
     rendezvous.waitForParts("frozen");
     Polling.sleepFor(SETTLE_TIME);

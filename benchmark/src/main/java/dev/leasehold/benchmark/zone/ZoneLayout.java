@@ -62,6 +62,8 @@ record ZoneLayout(int zonesPerSide, double zoneSize) {
         "neighborIds",
         neighborIds,
         "npcCount",
-        npcCount, "isFrozen", false);
+        npcCount,
+        "isFrozen",
+        false);
   }
 }

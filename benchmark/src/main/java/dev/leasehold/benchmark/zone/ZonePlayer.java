@@ -121,9 +121,15 @@ final class ZonePlayer {
     entitiesBySlot.clear();
   }
 
-  /** Applies a binary update. Only if {@code timesOthers} are the moves of the other {@code players}, which are those of this process, reported. */
+  /**
+   * Applies a binary update. Only if {@code timesOthers} are the moves of the other {@code
+   * players}, which are those of this process, reported.
+   */
   void applyUpdate(
-      ByteReader input, Map<String, ZonePlayer> players, boolean timesOthers, MoveListener listener) {
+      ByteReader input,
+      Map<String, ZonePlayer> players,
+      boolean timesOthers,
+      MoveListener listener) {
     long nowNanos = System.nanoTime();
     input.readByte();
     input.skipBytes(input.readByte());

@@ -1,7 +1,5 @@
 package dev.leasehold.cli.demo;
 
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.random.RandomGenerator;
 import dev.leasehold.client.CallOptions;
 import dev.leasehold.client.LeaseholdClient;
 import dev.leasehold.client.RefusedException;
@@ -11,10 +9,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.random.RandomGenerator;
 
 /**
- * Bots in the example world that walk around, and keep taking its only sword from the floor and dropping it again.
+ * Bots in the example world that walk around, and keep taking its only sword from the floor and
+ * dropping it again.
  */
 final class SwordRace {
   static final String ROOM = "room/square";

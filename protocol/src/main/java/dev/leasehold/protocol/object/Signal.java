@@ -10,7 +10,12 @@ package dev.leasehold.protocol.object;
  * @param previousNumber that of a signal on another route that must run first, or 0
  */
 public record Signal(
-    String name, byte[] arguments, String caller, boolean isFromPlayer, long number, long previousNumber) {
+    String name,
+    byte[] arguments,
+    String caller,
+    boolean isFromPlayer,
+    long number,
+    long previousNumber) {
   public static final int MAX_ARGUMENT_BYTES = 64 << 10;
 
   public Signal(String name, byte[] arguments, String caller, boolean isFromPlayer) {

@@ -168,7 +168,9 @@ public final class ViewTable {
   Transaction getTransaction(Node node) {
     if (node.isReadOnlyCopy && !node.isSaved()) {
       throw VolatileCopy.createWriteError();
-    } else if (readOnlyScope != null && node.isSaved() && !(isVolatileWritable && node.isVolatile())) {
+    } else if (readOnlyScope != null
+        && node.isSaved()
+        && !(isVolatileWritable && node.isVolatile())) {
       throw Values.createTypeError(
           new InvalidValueException("is read-only in " + readOnlyScope)
               .prependPath(node.findPath())

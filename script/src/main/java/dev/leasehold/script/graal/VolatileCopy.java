@@ -1,7 +1,5 @@
 package dev.leasehold.script.graal;
 
-import dev.leasehold.script.state.StateJsonWriter;
-import dev.leasehold.script.state.Node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -15,8 +13,10 @@ import com.oracle.truffle.js.runtime.objects.JSNonProxyObject;
 import com.oracle.truffle.js.runtime.objects.JSObject;
 import com.oracle.truffle.js.runtime.objects.PropertyDescriptor;
 import dev.leasehold.script.state.ArrayNode;
+import dev.leasehold.script.state.Node;
 import dev.leasehold.script.state.ObjectNode;
 import dev.leasehold.script.state.StateJsonReader;
+import dev.leasehold.script.state.StateJsonWriter;
 import dev.leasehold.script.state.VolatileState;
 import java.util.Arrays;
 import java.util.HashMap;

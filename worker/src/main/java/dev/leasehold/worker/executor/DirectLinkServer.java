@@ -87,7 +87,13 @@ final class DirectLinkServer {
         link.send(new DirectMessage.RouteLost(request.routeId()));
         return;
       }
-      DirectRoute route = new DirectRoute(request.routeId(), activation, link, number, () -> scheduler.scheduleVolatileWork(activation));
+      DirectRoute route =
+          new DirectRoute(
+              request.routeId(),
+              activation,
+              link,
+              number,
+              () -> scheduler.scheduleVolatileWork(activation));
       routes.put(route.id, route);
       VolatileObject.getOrCreate(activation, context.metrics()).routes.add(route);
     }

@@ -27,8 +27,9 @@ final class DirectRoute {
   private final DirectLink link;
   private boolean isLost;
 
-  DirectRoute(long id, Activation activation, DirectLink link, int gatewayNumber, Runnable wakeTask) {
- this.wakeTask = wakeTask;
+  DirectRoute(
+      long id, Activation activation, DirectLink link, int gatewayNumber, Runnable wakeTask) {
+    this.wakeTask = wakeTask;
     this.id = id;
     this.activation = activation;
     this.link = link;

@@ -37,7 +37,8 @@ final class ReleasedStates {
       byte[] stateJson,
       List<Signal> receivedSignals,
       List<Signal.Addressed> unsentSignals,
- List<SignalOrder.Position> sentPositions, List<SignalOrder.Position> receivedPositions) {
+      List<SignalOrder.Position> sentPositions,
+      List<SignalOrder.Position> receivedPositions) {
     static final Codec<Transfer> CODEC = Codec.of(Transfer.class);
   }
 
@@ -61,7 +62,9 @@ final class ReleasedStates {
     VolatileObject object = activation.volatileObject;
     if (object == null
         || activation.isLogUnusable()
-        || (object.stateVersion == 0 && object.gate.listSignals().isEmpty() && object.order.listSentPositions(clock.getWallTimeMillis()).isEmpty())) {
+        || (object.stateVersion == 0
+            && object.gate.listSignals().isEmpty()
+            && object.order.listSentPositions(clock.getWallTimeMillis()).isEmpty())) {
       return;
     }
     String objectId = activation.objectId;
@@ -115,7 +118,9 @@ final class ReleasedStates {
             object.frameMillis,
             entry.stateJson(),
             object.inbox.listSignals(),
-            object.gate.listSignals(), object.order.listSentPositions(clock.getWallTimeMillis()), object.order.listReceivedPositions()));
+            object.gate.listSignals(),
+            object.order.listSentPositions(clock.getWallTimeMillis()),
+            object.order.listReceivedPositions()));
   }
 
   /** Completes when each state that is here now has been fetched, or has expired. */

@@ -287,7 +287,9 @@ final class VolatileRunner {
               if (addressed.objectId().equals(activation.objectId)) {
                 object.inbox.addSignal(addressed.signal(), clock.getNanoTime());
               } else {
-                remoteSignals.add(object.order.assignNumber(addressed, activation.epoch, clock.getWallTimeMillis()));
+                remoteSignals.add(
+                    object.order.assignNumber(
+                        addressed, activation.epoch, clock.getWallTimeMillis()));
               }
             }
           }

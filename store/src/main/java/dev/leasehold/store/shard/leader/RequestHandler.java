@@ -123,7 +123,9 @@ final class RequestHandler {
                       state.deadLetters.listPage(list, term.getRouting()::isLocal)),
               callback);
       case ShardRequest.SetSettings set ->
-          proposer.propose(new Command.SetSettings(set.settings()), SettingsBarrier.delayResponse(term, state, sessions, callback));
+          proposer.propose(
+              new Command.SetSettings(set.settings()),
+              SettingsBarrier.delayResponse(term, state, sessions, callback));
       case ShardRequest.SetQuarantine set ->
           proposer.propose(new Command.SetQuarantine(set.objectId(), set.quarantine()), callback);
       case ShardRequest.ReportSurvivedProbe report ->
