@@ -7,6 +7,7 @@ ENV PATH=/opt/leasehold/bin:$PATH
 
 RUN /opt/leasehold/bin/create-startup-cache \
   && chmod a+r /opt/leasehold/lib/startup.aot \
+  && (/opt/leasehold/bin/train-nodes || true) \
   && useradd --uid 61000 --no-create-home leasehold \
   && install -d -o leasehold -m 0700 /var/lib/leasehold /run/leasehold
 

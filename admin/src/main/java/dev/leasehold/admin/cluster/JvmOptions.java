@@ -100,6 +100,7 @@ public record JvmOptions(int coreCount, long memoryMebibytes) {
     if (IS_LINUX && (role == NodeRole.STORE || !isOversubscribed)) {
       options.add("-XX:+UseTransparentHugePages");
     }
+    options.addAll(StartupCaches.locateCaches().selectOptions(role, !isOversubscribed, overrides));
     options.addAll(overrides);
     return options;
   }
@@ -114,11 +115,19 @@ public record JvmOptions(int coreCount, long memoryMebibytes) {
     if (overrides.stream().noneMatch(JvmOptions::selectsCollector)) {
       options.add("-XX:+UseG1GC");
     }
-    if (isOversubscribed(otherNodeCount)) {
+    boolean isOversubscribed = isOversubscribed(otherNodeCount);
+    if (isOversubscribed) {
       options.add("-XX:TieredStopAtLevel=1");
     }
+    options.addAll(
+        StartupCaches.locateCaches().selectOptions(NodeRole.GATEWAY, !isOversubscribed, overrides));
     options.addAll(overrides);
     return options;
+  }
+
+  /** Returns whether {@code nodeCount} nodes can hold a load here that needs optimized code. */
+  boolean isSizedForLoad(int nodeCount) {
+    return coreCount >= MIN_DIVIDED_CORE_COUNT && !isOversubscribed(nodeCount);
   }
 
   private boolean isOversubscribed(int nodeCount) {

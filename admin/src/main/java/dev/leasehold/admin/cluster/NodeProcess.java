@@ -22,7 +22,6 @@ import java.util.stream.Collectors;
  */
 final class NodeProcess {
   private static final String MAIN_CLASS = "dev.leasehold.cli.Main";
-  private static final String STARTUP_CACHE = "startup.aot";
   private static final Duration EXEC_TIMEOUT = Duration.ofSeconds(10);
 
   private final LocalNode node;
@@ -44,7 +43,7 @@ final class NodeProcess {
   }
 
   /**
-   * Uses the launcher's jars and start-up cache if it exported their directory, and otherwise this
+   * Uses the launcher's jars if it exported their directory, and otherwise this
    * process's class path.
    */
   void start(List<String> jvmOptions, List<String> arguments) throws IOException {
@@ -52,10 +51,6 @@ final class NodeProcess {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add(marker);
     String libraryDirectory = System.getenv("LEASEHOLD_LIBRARY_DIR");
-    if (libraryDirectory != null && Files.exists(Path.of(libraryDirectory, STARTUP_CACHE))) {
-      command.add("-XX:AOTCache=" + Path.of(libraryDirectory, STARTUP_CACHE));
-      command.add("-Xlog:aot*=off,cds*=off");
-    }
     command.addAll(jvmOptions);
     command.add(MAIN_CLASS);
     command.addAll(arguments);

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.leasehold.admin.PrivateFiles;
 import dev.leasehold.admin.cluster.ClusterSize;
 import dev.leasehold.admin.cluster.LocalCluster;
+import dev.leasehold.admin.cluster.StartupCaches;
 import dev.leasehold.benchmark.access.OtherInstallation;
 import dev.leasehold.benchmark.access.TargetCluster;
 import dev.leasehold.benchmark.access.Zones;
@@ -61,12 +62,12 @@ final class BenchSupport {
       Path directory, ClusterSettings settings, Consumer<String> progress, ClusterTask task)
       throws IOException, InterruptedException {
     progress.accept("Starting the nodes in " + directory);
-    try (TargetCluster cluster = startCluster(directory, settings)) {
+    try (TargetCluster cluster = startCluster(directory, settings, progress)) {
       return task.run(cluster);
     }
   }
 
-  private static TargetCluster startCluster(Path directory, ClusterSettings settings)
+  private static TargetCluster startCluster(Path directory, ClusterSettings settings, Consumer<String> progress)
       throws IOException, InterruptedException {
     boolean isNew = !LocalCluster.exists(directory);
     if (settings.usesTls() && isNew) {
@@ -83,6 +84,7 @@ final class BenchSupport {
     if (settings.usesZones()) {
       Zones.assignZones(local);
     }
+    StartupCaches.locateCaches().trainIfWorthwhile(local, progress);
     return TargetCluster.start(local);
   }
 

@@ -6,6 +6,7 @@ import dev.leasehold.admin.client.WorldFiles;
 import dev.leasehold.admin.cluster.ClusterSize;
 import dev.leasehold.admin.cluster.LocalCluster;
 import dev.leasehold.admin.cluster.LocalNode;
+import dev.leasehold.admin.cluster.StartupCaches;
 import dev.leasehold.admin.data.Restorer;
 import dev.leasehold.cli.OutputOptions;
 import dev.leasehold.cli.UpgradeOptions;
@@ -116,6 +117,7 @@ final class ClusterUpCommand implements Callable<Integer> {
       }
       Restorer.seedStagedBackup(cluster, output.getErrorWriter()::println);
       cluster.setExtraStoreArguments(List.of(upgrade.formatArgument()));
+      StartupCaches.locateCaches().trainIfWorthwhile(cluster, output.getErrorWriter()::println);
       startCluster(cluster);
       JsonNode status = cluster.getStatus();
       output.print(
