@@ -4,6 +4,8 @@ import java.util.Locale;
 
 /** A disturbance that the benchmark applies under load. */
 public enum Fault {
+  /** The full load arrives at once on nodes that have had none. It replaces the warm-up. */
+  COLD_START(false),
   /** SIGKILL for a worker with the median number of objects. */
   WORKER_KILL(true),
   /** SIGSTOP for such a worker, and SIGKILL at the end of the phase. */

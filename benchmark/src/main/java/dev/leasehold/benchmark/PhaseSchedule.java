@@ -54,10 +54,7 @@ record PhaseSchedule(
               .formatted(
                   fault.nodeNames().getFirst(), fault.getTime(steadyStateEnd).getEpochSecond()));
     }
-    Duration rampDuration = options.warmUp().dividedBy(3);
-    runner.runPhase(
-        "ramp-up", getRate() / 4, 1, rampDuration, new PhasePlan(_ -> injector.warmUpProbes()));
-    runner.runPhase("warm-up", getRate(), 1, options.warmUp().minus(rampDuration), PhasePlan.NONE);
+    runWarmUp();
     runner.runSteadyStatePhase(getRate(), options.duration(), cluster.getApi().listShardLeaders());
     for (Fault fault : options.faults()) {
       applyFault(fault);
@@ -66,6 +63,18 @@ record PhaseSchedule(
       observeExternalFault(fault, fault.getTime(steadyStateEnd));
       cluster.refreshNodes();
     }
+  }
+
+  private void runWarmUp() throws IOException, InterruptedException {
+    if (options.faults().contains(Fault.COLD_START)) {
+      runner.runPhase(Fault.COLD_START.toString(), getRate(), 1, options.warmUp(), PhasePlan.NONE);
+      injector.warmUpProbes();
+      return;
+    }
+    Duration rampDuration = options.warmUp().dividedBy(3);
+    runner.runPhase(
+        "ramp-up", getRate() / 4, 1, rampDuration, new PhasePlan(_ -> injector.warmUpProbes()));
+    runner.runPhase("warm-up", getRate(), 1, options.warmUp().minus(rampDuration), PhasePlan.NONE);
   }
 
   /**
@@ -108,6 +117,7 @@ record PhaseSchedule(
 
   private void applyFault(Fault fault) throws IOException, InterruptedException {
     switch (fault) {
+      case COLD_START -> {} // It has replaced the warm-up.
       case WORKER_KILL -> failNodes(fault, injector.selectWorkers(1), Failure.KILL);
       case WORKER_SILENCE -> failNodes(fault, injector.selectWorkers(1), Failure.SILENCE);
       case WORKER_PAUSE -> failNodes(fault, injector.selectWorkers(1), Failure.PAUSE);

@@ -10,6 +10,7 @@ import dev.leasehold.benchmark.measure.TimelineRecorder;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -105,9 +106,11 @@ public record WorldReport(
 
   List<Phase> listFaultPhases() {
     return phases.stream()
-        .dropWhile(phase -> !phase.name().equals(STEADY_STATE_PHASE))
-        .skip(1)
-        .filter(phase -> !phase.name().startsWith(REPAIR_PREFIX))
+        .dropWhile(
+            phase -> !Set.of(STEADY_STATE_PHASE, Fault.COLD_START.toString()).contains(phase.name()))
+        .filter(
+            phase ->
+                !phase.name().equals(STEADY_STATE_PHASE) && !phase.name().startsWith(REPAIR_PREFIX))
         .toList();
   }
 
