@@ -13,7 +13,7 @@ The JIT compiler took 2 to 3 cores for 7 s, because a follower never runs the le
 | Option | Result |
 |---|---|
 | **Less inlining on store nodes, as on workers** | Chosen. In one run, the compiler was done after about 2 s on the node with it, and after about 4 s on one without. Their recoveries took 2.7 and 4.1 s |
-| Method profiles in the start-up cache (JEP 515) | See below. Kept in `experiments/method-profiles`. Not measured for an election |
+| Method profiles in the start-up cache (JEP 515) | See below; [adopted in 0.5.0](../operations/method-profiles.md). Not measured for an election |
 | Followers rehearse with a private shard and synthetic workers | Not built. Real traffic would take branches that the rehearsal did not, and invalidate that code |
 | Attach with hashes of the leases | Not built. It could save at most 0.2 s |
 

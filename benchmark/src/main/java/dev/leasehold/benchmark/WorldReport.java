@@ -107,7 +107,8 @@ public record WorldReport(
   List<Phase> listFaultPhases() {
     return phases.stream()
         .dropWhile(
-            phase -> !Set.of(STEADY_STATE_PHASE, Fault.COLD_START.toString()).contains(phase.name()))
+            phase ->
+                !Set.of(STEADY_STATE_PHASE, Fault.COLD_START.toString()).contains(phase.name()))
         .filter(
             phase ->
                 !phase.name().equals(STEADY_STATE_PHASE) && !phase.name().startsWith(REPAIR_PREFIX))

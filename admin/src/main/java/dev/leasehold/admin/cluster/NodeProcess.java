@@ -43,8 +43,8 @@ final class NodeProcess {
   }
 
   /**
-   * Uses the launcher's jars if it exported their directory, and otherwise this
-   * process's class path.
+   * Uses the launcher's jars if it exported their directory, and otherwise this process's class
+   * path.
    */
   void start(List<String> jvmOptions, List<String> arguments) throws IOException {
     List<String> command = new ArrayList<>();

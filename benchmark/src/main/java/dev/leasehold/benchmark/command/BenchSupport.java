@@ -67,7 +67,8 @@ final class BenchSupport {
     }
   }
 
-  private static TargetCluster startCluster(Path directory, ClusterSettings settings, Consumer<String> progress)
+  private static TargetCluster startCluster(
+      Path directory, ClusterSettings settings, Consumer<String> progress)
       throws IOException, InterruptedException {
     boolean isNew = !LocalCluster.exists(directory);
     if (settings.usesTls() && isNew) {

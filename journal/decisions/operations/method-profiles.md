@@ -1,0 +1,48 @@
+# Nodes start with method profiles
+
+Version: 0.5.0.
+
+## Problem
+
+A load that arrives at once on new workers had a p99 of seconds. In its first 30 s under load, a worker spends about 14 CPU seconds in C2 and 5 in C1.
+Until C2 has compiled a method, it runs with profiling, and a turn costs 3 to 10 times as much. JDK 25 can keep the profiles of a training run in the start-up cache
+(JEP 515). A method then runs C1 code without profiling, and is queued for C2 after 2,048 calls. [An earlier trial](../store/cold-nodes.md) was not kept.
+
+## Options
+
+`bench --scale 0.2 --workers 4 --stored-objects 1` on 8 vCPUs of an AMD EPYC, one executor per worker, without a ramp-up. Other work on the host changed the speed
+of these cores by a factor of two between runs, so the first table compares workers of one run, after a restart of everything.
+
+| Seconds since the first turns | 3 | 6 | 9 | 12 |
+|---|---|---|---|---|
+| µs per turn, two workers without profiles | 119, 88 | 36, 33 | 18, 15 | 12, 12 |
+| With profiles | 26, 19 | 13, 32 | 7, 13 | 10, 9 |
+
+| Whole cluster, one run each, no steal time | Commands' p99 in the first 25 s | Restart of everything |
+|---|---|---|
+| cd68285d | 950 ms | 22 s |
+| The same without the early profiling of `worker.options` | 2,195 ms | 36 s |
+| Profiles, with that early profiling | 412 ms (40 s) | 48 s |
+| **Profiles, without it** | 485 ms | 30 s |
+
+**The early profiling and the profiles do not combine.** `Tier0InvokeNotifyFreqLog=0` notifies the compiler at a method's first call, and a trained method is then queued at once.
+HotSpot scans its whole queue for each compilation, so with 10,000 entries C1 was busy for 40 s, and ticks ran at 100 a second. The earlier trial had that option
+too, which probably explains why it lengthened a restart. The training keeps the option, so the profiles have the rare branches.
+
+| Rejected | Result |
+|---|---|
+| `AOTCompileEagerly`, which compiles a method once its classes are initialized | C1 used 25 s instead of 8, nearly all in that scan |
+| The same, with all 9,000 classes initialized at the start | 44 s. The worker was the slowest of four for 35 s |
+| That with `SkipTier2IfPossible` | An idle JVM compiled 2,973 methods with C2 in 13 s. Until then they are interpreted, which is the worst case for a restart. Not run under load |
+| A rehearsal in each new worker, with a private store | Not built. It costs the same compilation and more, at the time when a restart needs the processors |
+| Training in every build | It takes 60 to 110 s, and a cache is valid only for the exact jars |
+
+## When it is trained
+
+`bin/train-nodes` runs the benchmark's world with a hot swap, an election and a failover. The cache has profiles of the runtime only; scripts are compiled to classes
+that it cannot hold. The container image trains while it is built, and a local cluster of 8 or more workers before its first start. A missing or mismatched cache costs only time.
+
+## A cache crashed on other processors
+
+By default JDK 25 also stores machine code, the adapters between interpreted and compiled methods, and does not check the processor that runs it
+(adoptium/adoptium-support issue 1507). An image built on a host with AVX-512 could thus crash elsewhere. We read that and did not reproduce it. `AOTAdapterCaching` is now off.
