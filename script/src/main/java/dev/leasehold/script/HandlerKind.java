@@ -33,7 +33,9 @@ public enum HandlerKind {
   VOLATILE_UPGRADE,
 
   SIGNAL,
-  FRAME;
+  FRAME,
+  /** Computes the keys of all {@code indexes}. It is read-only, and never suspends. */
+  INDEXES;
 
   /** Returns whether the handler changes only the volatile state. It then never suspends. */
   public boolean isVolatile() {

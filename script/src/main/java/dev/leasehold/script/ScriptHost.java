@@ -1,5 +1,6 @@
 package dev.leasehold.script;
 
+import dev.leasehold.protocol.index.IndexQuery;
 import dev.leasehold.protocol.object.ObjectEvent;
 import java.util.List;
 import java.util.Map;
@@ -117,6 +118,11 @@ public interface ScriptHost {
   }
 
   void callService(long handlerId, int operationIndex, ServiceCall call);
+
+  /** Starts a find, whose result is {@link IndexQuery#formatPage}. */
+  default void find(long handlerId, int operationIndex, IndexQuery query) {
+    throw new UnsupportedOperationException("This host cannot read the index " + query.name());
+  }
 
   void publish(String topic, byte[] data);
 

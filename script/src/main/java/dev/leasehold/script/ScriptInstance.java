@@ -3,6 +3,7 @@ package dev.leasehold.script;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
+import dev.leasehold.protocol.release.IndexManifest;
 import dev.leasehold.script.engine.LoggedInstance;
 import dev.leasehold.script.replay.LogEntry;
 import dev.leasehold.script.state.VolatileState;
@@ -263,6 +264,15 @@ public interface ScriptInstance {
 
   /** Returns the state that signals and frames change, which it creates at the first call. */
   VolatileState getVolatileState();
+
+  /**
+   * Runs the type's {@code indexes} on the state, and returns the {@link
+   * dev.leasehold.protocol.index.IndexKeys}. An index that throws omits the object, and logs that.
+   *
+   * @param indexes those of the type in the manifest of {@code release}
+   * @throws AbandonedStepError also at a limit, because the turn must not be saved without its keys
+   */
+  byte[] computeIndexKeys(LoadedRelease release, List<IndexManifest> indexes, ScriptHost host);
 
   boolean hasDelta();
 

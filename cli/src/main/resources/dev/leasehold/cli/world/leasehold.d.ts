@@ -169,10 +169,38 @@ declare module "leasehold" {
     readonly elapsedMs: number;
   }
 
+  export type KeyPart = null | boolean | number | string;
+
+  /** Up to 8 parts, which are compared in order. A single part needs no array, and `undefined` counts as `null`. */
+  export type IndexKey = Exclude<KeyPart, null> | readonly (KeyPart | undefined)[];
+
+  export interface FindOptions {
+    /** Only keys that begin with these parts. */
+    prefix?: IndexKey;
+    /** Only keys from this one on. */
+    from?: IndexKey;
+    /** Only keys below this one. */
+    to?: IndexKey;
+    /** Begins at the highest key. */
+    reverse?: boolean;
+    /** 1 to 1000. Default 100. */
+    limit?: number;
+    /** The `cursor` of the previous page. */
+    cursor?: string | null;
+  }
+
+  export interface FindResult {
+    objects: { id: ObjectId; key: KeyPart[] }[];
+    /** `null` on the last page. */
+    cursor: string | null;
+  }
+
   /** What other read-only code may use. */
   export interface QueryContext<S = any, V = any> extends ViewContext<S, V> {
     /** Runs a method or query once. Other handlers may change the state while this one waits. */
     call(id: ObjectId, method: string, args?: unknown): Promise<any>;
+    /** Reads a page of one of a type's `indexes`. While that is being built, it rejects with the reason `index_building`. */
+    find(type: string, index: string, options?: FindOptions): Promise<FindResult>;
   }
 
   /** What signals and frames may use. They change nothing that is saved. */
@@ -207,6 +235,11 @@ declare module "leasehold" {
     readonly balances: Balances;
     /** Sends a one-way message, exactly once if this turn is saved. */
     send(idOrIds: ObjectId | readonly ObjectId[], method: string, args?: unknown): void;
+    /**
+     * Sends to every existing object of `type` exactly once, in the background. Returns the ID of the job, which has
+     * the query `getProgress` and the method `cancel`.
+     */
+    sendToType(type: string, method: string, args?: unknown, options?: { ratePerSecond?: number }): ObjectId;
     /** Calls objects, moves, creates and destroys items and transfers currency, all or nothing. `plan` is read-only, and runs again before the decision. */
     exchange<R = undefined>(plan: () => ExchangeTerms<R>): Promise<ExchangeResult<R>>;
     /** Waits, runs the synchronous `change` in a turn of its own, and resolves to its result. A throw undoes it, except for local variables. */
@@ -265,6 +298,8 @@ declare module "leasehold" {
     queries?: Record<string, (ctx: QueryContext<NoInfer<S>, NoInfer<V>>, args: any) => unknown>;
     /** Synchronous queries of this object alone. Clients can watch them, and get each change of the result. */
     views?: Record<string, (ctx: ViewContext<NoInfer<S>, NoInfer<V>>, args: any) => unknown>;
+    /** Each returns the object's key for `ctx.find` from the state alone, or `null` to leave the object out. */
+    indexes?: Record<string, (state: Readonly<NoInfer<S>>) => IndexKey | null | undefined>;
     /** Returns the volatile state, whose type `ctx.volatile` then has. It runs at each activation that no handoff precedes. */
     initVolatile?(ctx: Omit<VolatileContext<NoInfer<S>>, "volatile">): V;
     /** Synchronous handlers of `client.signal` and `ctx.signal`. A throw undoes one. */

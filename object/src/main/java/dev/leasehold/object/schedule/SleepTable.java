@@ -4,6 +4,7 @@ import dev.leasehold.protocol.codec.Added;
 import dev.leasehold.protocol.codec.ByteReader;
 import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.codec.Codec;
+import dev.leasehold.protocol.index.IndexQuery;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -19,13 +20,23 @@ public final class SleepTable {
    * A pending sleep, and also its logged change. A {@code dueTimeMillis} of 0 logs its removal.
    *
    * @param requestId set if this is the timeout of a {@code ctx.callService}
+   * @param query set if this is a {@code ctx.find}, which is never due
    */
   public record Sleep(
-      long handlerId, int operationIndex, long dueTimeMillis, @Added @Nullable String requestId) {
+      long handlerId,
+      int operationIndex,
+      long dueTimeMillis,
+      @Added @Nullable String requestId,
+      @Added @Nullable IndexQuery query) {
     static final Codec<Sleep> CODEC = Codec.of(Sleep.class);
 
     public Sleep(long handlerId, int operationIndex, long dueTimeMillis) {
       this(handlerId, operationIndex, dueTimeMillis, null);
+    }
+
+    public Sleep(
+        long handlerId, int operationIndex, long dueTimeMillis, @Nullable String requestId) {
+      this(handlerId, operationIndex, dueTimeMillis, requestId, null);
     }
   }
 
@@ -48,6 +59,16 @@ public final class SleepTable {
 
   public @Nullable Sleep findRequestTimeout(String requestId) {
     return byRequestId.get(requestId);
+  }
+
+  public @Nullable Sleep findSleep(long handlerId, int operationIndex) {
+    Sleep key = new Sleep(handlerId, operationIndex, 0);
+    Sleep sleep = byOperation.ceiling(key);
+    return sleep != null && OPERATION_ORDER.compare(sleep, key) == 0 ? sleep : null;
+  }
+
+  public List<Sleep> listFinds() {
+    return byOperation.stream().filter(sleep -> sleep.query() != null).toList();
   }
 
   public void addSleep(Sleep sleep) {

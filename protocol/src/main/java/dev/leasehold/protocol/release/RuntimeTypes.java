@@ -39,7 +39,19 @@ public final class RuntimeTypes {
   public static final TypeManifest SEGMENT =
       createManifest("segment", List.of("store"), List.of("read"));
 
-  public static final List<TypeManifest> ALL = List.of(GATEWAY, FEED, SERVICE, SEGMENT);
+  /** One run of {@code ctx.sendToType}. It sends in its ticks, which use spare capacity only. */
+  public static final TypeManifest BULK_SEND =
+      new TypeManifest(
+          PREFIX + "send",
+          List.of("start", "cancel", "expire"),
+          List.of("getProgress"),
+          1,
+          /* tickIntervalMillis= */ 10,
+          true,
+          Map.of(),
+          List.of());
+
+  public static final List<TypeManifest> ALL = List.of(GATEWAY, FEED, SERVICE, SEGMENT, BULK_SEND);
 
   /** The limit on a world's feeds and services, unless it sets {@code maxQueueCount}. */
   public static final int DEFAULT_MAX_QUEUE_COUNT = 1_000;
@@ -58,6 +70,8 @@ public final class RuntimeTypes {
   /** Likewise, for the event number at which {@code canSubscribe} first allowed each player. */
   public static final String ADMISSION_TIMER_PREFIX = "leasehold:admission:";
 
+  private static final List<String> INTERNAL_METHODS = List.of(APPEND, "start", "expire");
+
   private RuntimeTypes() {}
 
   /** Returns the runtime type with this name, or null. */
@@ -66,16 +80,19 @@ public final class RuntimeTypes {
   }
 
   /**
-   * Returns the queue types as service tokens see them. They cannot append. Nor can they create a
-   * service, which an import would then refuse. They create a feed, because it stores their group.
+   * Returns the queues and bulk sends as service tokens see them. They cannot append. Nor can they
+   * create a service, which an import would then refuse. They create a feed, because it stores
+   * their group.
    */
   public static List<TypeManifest> listConsumerTypes() {
-    return Stream.of(FEED, SERVICE)
+    return Stream.of(FEED, SERVICE, BULK_SEND)
         .map(
             type ->
                 new TypeManifest(
                     type.name(),
-                    type.methods().stream().filter(method -> !method.equals(APPEND)).toList(),
+                    type.methods().stream()
+                        .filter(method -> !INTERNAL_METHODS.contains(method))
+                        .toList(),
                     type.queries(),
                     1,
                     0,

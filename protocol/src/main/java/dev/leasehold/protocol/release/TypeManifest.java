@@ -27,7 +27,8 @@ public record TypeManifest(
     List<String> hooks,
     @Added List<Integer> reverseMigrations,
     @Added List<String> views,
-    @Added @Nullable VolatileManifest volatileState) {
+    @Added @Nullable VolatileManifest volatileState,
+    @Added List<IndexManifest> indexes) {
   public static final String EVENTS = "events";
   public static final String ON_CONNECT = "onConnect";
   public static final String ON_DISCONNECT = "onDisconnect";
@@ -54,12 +55,20 @@ public record TypeManifest(
         hooks,
         List.of(),
         List.of(),
-        null);
+        null,
+        List.of());
   }
 
   public boolean canReverseTo(int targetVersion) {
     return IntStream.rangeClosed(targetVersion + 1, stateVersion)
         .allMatch(reverseMigrations::contains);
+  }
+
+  public @Nullable IndexManifest findIndex(String indexName) {
+    return indexes.stream()
+        .filter(index -> index.name().equals(indexName))
+        .findFirst()
+        .orElse(null);
   }
 
   public boolean hasSessionHook() {

@@ -2,7 +2,9 @@ package dev.leasehold.protocol.shard;
 
 import dev.leasehold.protocol.HashRange;
 import dev.leasehold.protocol.ShardMap;
+import dev.leasehold.protocol.codec.Added;
 import dev.leasehold.protocol.codec.Tag;
+import dev.leasehold.protocol.index.IndexKeys;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +49,18 @@ public sealed interface MoveStep {
       long logStartVersion,
       long logOffset,
       List<byte[]> segments,
-      List<byte[]> events) {}
+      List<byte[]> events,
+      @Added byte[] indexKeys) {
+    public ObjectPart(
+        ObjectHeader header,
+        int groupKey,
+        long logStartVersion,
+        long logOffset,
+        List<byte[]> segments,
+        List<byte[]> events) {
+      this(header, groupKey, logStartVersion, logOffset, segments, events, IndexKeys.NONE);
+    }
+  }
 
   record RunningCall(String objectId, CallKey key, long digest) {}
 
@@ -67,7 +80,8 @@ public sealed interface MoveStep {
       long maxDeletedVersion,
       CallExpiry callExpiry,
       List<RunningCall> runningCalls,
-      Map<Integer, Long> receivedEnds) {}
+      Map<Integer, Long> receivedEnds,
+      @Added List<Long> completeIndexIds) {}
 
   /** See {@link ShardRequest.SetShardMap}. */
   @Tag(0)

@@ -59,6 +59,9 @@ public final class ObjectFlags {
   /** Set by an import alone, and never cleared: it has created the object. */
   public static final int IMPORTED = 1 << 11;
 
+  /** Set by the shard alone: it stores index keys for the object. */
+  public static final int INDEXED = 1 << 16;
+
   public static final int STATUS_MASK =
       CONNECTED
           | EXISTS

@@ -5,6 +5,7 @@ import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.codec.Added;
 import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.codec.Tag;
+import dev.leasehold.protocol.index.IndexQuery;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -358,4 +359,15 @@ public sealed interface ShardRequest {
    */
   @Tag(197)
   record PrepareSlice(List<String> objectIds) implements ShardRequest {}
+
+  /**
+   * Asks any shard to merge the {@link ScanIndex} pages of all. Answered with {@link
+   * ShardResponse.IndexPage}, or with {@link ShardResponse.IndexBuilding} after a wait.
+   */
+  @Tag(405)
+  record Find(IndexQuery query) implements ShardRequest {}
+
+  /** As {@link Find}, for the shard's own objects and without a wait. */
+  @Tag(406)
+  record ScanIndex(IndexQuery query) implements ShardRequest {}
 }

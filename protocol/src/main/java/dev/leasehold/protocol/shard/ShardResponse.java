@@ -225,4 +225,12 @@ public sealed interface ShardResponse {
   /** Answers a {@link MoveStep.StorePage}. */
   @Tag(194)
   record PageStored(long settingsVersion) implements ShardResponse {}
+
+  /** Has the entries of the objects that were the shard's under {@code mapVersion}. */
+  @Tag(405)
+  record IndexPage(long mapVersion, List<byte[]> entries) implements ShardResponse {}
+
+  /** Some object lacks its key. */
+  @Tag(406)
+  record IndexBuilding(String message) implements ShardResponse {}
 }

@@ -1,5 +1,6 @@
 package dev.leasehold.protocol.shard;
 
+import dev.leasehold.protocol.codec.Added;
 import dev.leasehold.protocol.codec.Codec;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param data bytes to append to the object log; may be empty
  * @param events opaque; the shard numbers them from 1 for each object
  * @param deadLetter opaque; stored under {@code (objectId, version)} until an operator deletes it
+ * @param indexKeys unless null, replaces the object's {@link
+ *     dev.leasehold.protocol.index.IndexKeys}
  */
 public record TurnRecord(
     String objectId,
@@ -29,11 +32,42 @@ public record TurnRecord(
     List<OutgoingMessage> messages,
     List<CallReply> replies,
     List<byte[]> events,
-    byte @Nullable [] deadLetter) {
+    byte @Nullable [] deadLetter,
+    @Added byte @Nullable [] indexKeys) {
   /** The time of a connected session's timer: the highest time of a JavaScript date. */
   public static final long NEVER_MILLIS = 8_640_000_000_000_000L;
 
   public static final Codec<TurnRecord> CODEC = Codec.of(TurnRecord.class);
+
+  /** Creates a record that leaves the index keys unchanged. */
+  public TurnRecord(
+      String objectId,
+      long epoch,
+      long version,
+      int release,
+      TurnInput input,
+      int flags,
+      long wakeTimeMillis,
+      byte[] data,
+      List<OutgoingMessage> messages,
+      List<CallReply> replies,
+      List<byte[]> events,
+      byte @Nullable [] deadLetter) {
+    this(
+        objectId,
+        epoch,
+        version,
+        release,
+        input,
+        flags,
+        wakeTimeMillis,
+        data,
+        messages,
+        replies,
+        events,
+        deadLetter,
+        null);
+  }
 
   /**
    * One payload (see {@link ChainRoot}) for each of {@code targets}, which must be valid IDs.

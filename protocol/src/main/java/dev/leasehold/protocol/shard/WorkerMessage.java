@@ -3,6 +3,7 @@ package dev.leasehold.protocol.shard;
 import dev.leasehold.protocol.codec.Added;
 import dev.leasehold.protocol.codec.Tag;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -325,4 +326,16 @@ public sealed interface WorkerMessage extends Message {
    */
   @Tag(83)
   record TurnLimit(long maxTurnBytes) implements WorkerMessage {}
+
+  /**
+   * Executor to leader: by type, the indexes that every object has under the active release. It
+   * follows {@link Attached} and each new release.
+   */
+  @Tag(405)
+  record DeclareIndexes(int release, Map<String, List<Long>> indexIdsByType)
+      implements WorkerMessage {}
+
+  /** Leader to executor: write these objects' index keys, under {@code release} or a later one. */
+  @Tag(406)
+  record RefreshIndexKeys(int release, List<Lease> leases) implements WorkerMessage {}
 }

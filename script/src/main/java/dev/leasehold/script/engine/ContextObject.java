@@ -75,6 +75,7 @@ final class ContextObject {
     VolatileFunctions.define(realm, context, steps);
     realm.defineFunction(
         context, "atomic", arguments -> beginAtomicBlock(steps.get(), arguments.get(0)));
+    IndexFunctions.define(realm, context, steps);
     realm.shareObject(context);
     return context;
   }
@@ -309,9 +310,11 @@ final class ContextObject {
   }
 
   private static byte[] encodeArguments(Step step, Object value) {
-    return value == Values.UNDEFINED
-        ? EMPTY_OBJECT
-        : step.stringify("args", value, MAX_ARGUMENT_BYTES);
+    return encodeArguments(step, value, MAX_ARGUMENT_BYTES);
+  }
+
+  static byte[] encodeArguments(Step step, Object value, int maxBytes) {
+    return value == Values.UNDEFINED ? EMPTY_OBJECT : step.stringify("args", value, maxBytes);
   }
 
   static int computeHash(int seed, String name, byte[] json) {

@@ -58,7 +58,8 @@ final class Continuation {
       DESTRUCTION("destroy"),
       SLEEP("sleep"),
       EXCHANGE("exchange"),
-      ATOMIC("atomic");
+      ATOMIC("atomic"),
+      FIND("find");
 
       private final String functionName;
 

@@ -220,7 +220,7 @@ final class GraalRelease implements LoadedRelease {
         if (typePath.matches() && definitions.contains(definition)) {
           // Instances intern their type's name too, so a lookup compares no characters.
           String name = typePath.group(1).intern();
-          types.put(name, new ObjectType(realm, name, path, definition));
+          types.put(name, new ObjectType(realm, name, path, definition, mode == Mode.VALIDATED));
         } else if (typePath.matches()) {
           errors.add(
               new ReleaseError(

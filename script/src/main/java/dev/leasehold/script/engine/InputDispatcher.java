@@ -107,6 +107,7 @@ final class InputDispatcher {
         yield Values.UNDEFINED;
       }
       case MIGRATION -> runMigrations(step);
+      case INDEXES -> throw new IllegalArgumentException("Only an IndexStep runs indexes");
       case WITHHELD_CHANGES -> applyWithheldChanges(step);
     };
   }

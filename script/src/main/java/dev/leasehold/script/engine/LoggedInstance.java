@@ -8,6 +8,7 @@ import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.asset.Legs;
 import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
+import dev.leasehold.protocol.release.IndexManifest;
 import dev.leasehold.script.CallPreview;
 import dev.leasehold.script.HandlerKind;
 import dev.leasehold.script.HeapGuard;
@@ -631,6 +632,12 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
     }
     step.run();
     return step;
+  }
+
+  @Override
+  public byte[] computeIndexKeys(
+      LoadedRelease release, List<IndexManifest> indexes, ScriptHost host) {
+    return IndexStep.computeKeys(this, (GraalRelease) release, indexes, host);
   }
 
   @Override

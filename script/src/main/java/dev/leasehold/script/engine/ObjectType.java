@@ -2,6 +2,7 @@ package dev.leasehold.script.engine;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.leasehold.protocol.release.IndexManifest;
 import dev.leasehold.protocol.release.ModulePaths;
 import dev.leasehold.protocol.release.PlayerAccess;
 import dev.leasehold.protocol.release.TypeManifest;
@@ -50,6 +51,9 @@ final class ObjectType {
   private final Map<String, EntryPoint> reverseMigrations;
   private final @Nullable EntryPoint tick;
 
+  /** In the order of the manifest. */
+  final List<EntryPoint> indexes;
+
   /** A function and its {@code this}. */
   record EntryPoint(CallSite site, Object function, Object owner) {
     /** A null {@code second} is omitted. */
@@ -58,7 +62,8 @@ final class ObjectType {
     }
   }
 
-  ObjectType(Realm realm, String name, String path, Object definition) {
+  /** Only the manifest of a validation {@code needsIndexIds}; all later loads use that one. */
+  ObjectType(Realm realm, String name, String path, Object definition, boolean needsIndexIds) {
     this.path = path;
     Function<String, Object> properties =
         key -> Values.getProperty(definition, new PropertyKey(key));
@@ -71,6 +76,26 @@ final class ObjectType {
     signals = readEntryPoints(realm, properties.apply("signals"));
     migrations = readEntryPoints(realm, properties.apply("migrations"));
     reverseMigrations = readEntryPoints(realm, properties.apply("reverseMigrations"));
+    int stateVersion = ((Number) properties.apply("stateVersion")).intValue();
+    Map<String, EntryPoint> indexFunctions = readEntryPoints(realm, properties.apply("indexes"));
+    // The other indexes must not be reachable, because the ID does not cover them.
+    indexFunctions.replaceAll(
+        (_, index) -> new EntryPoint(index.site(), index.function(), Values.UNDEFINED));
+    indexes = List.copyOf(indexFunctions.values());
+    List<IndexManifest> indexManifests = new ArrayList<>();
+    EntryPoint migration = migrations.get(Integer.toString(stateVersion));
+    indexFunctions.forEach(
+        (indexName, index) ->
+            indexManifests.add(
+                new IndexManifest(
+                    indexName,
+                    needsIndexIds
+                        ? IndexFingerprint.computeId(
+                            realm,
+                            name + "." + indexName + "@" + stateVersion,
+                            index.function(),
+                            migration == null ? null : migration.function())
+                        : 0)));
     Map<String, PlayerAccess> playerAccess = new LinkedHashMap<>();
     Values.getProperties(properties.apply("playerAccess"))
         .forEach(
@@ -82,7 +107,7 @@ final class ObjectType {
             name,
             List.copyOf(methods.keySet()),
             List.copyOf(queries.keySet()),
-            ((Number) properties.apply("stateVersion")).intValue(),
+            stateVersion,
             members.containsKey("tick")
                 ? ((Number) properties.apply("tickIntervalMs")).intValue()
                 : 0,
@@ -91,7 +116,8 @@ final class ObjectType {
             HOOKS.stream().filter(members::containsKey).toList(),
             reverseMigrations.keySet().stream().map(Integer::valueOf).toList(),
             List.copyOf(views.keySet()),
-            readVolatileManifest(properties));
+            readVolatileManifest(properties),
+            List.copyOf(indexManifests));
     // These hooks run like methods and queries. The manifest omits them there, so nobody can call
     // them.
     methods.computeIfAbsent(TypeManifest.ON_CONNECT, members::get);
@@ -146,7 +172,7 @@ final class ObjectType {
       case SIGNAL -> signals.get(invocation.name());
       case FRAME -> members.get(VolatileManifest.FRAME);
       case VOLATILE_INIT, VOLATILE_UPGRADE -> members.get(VolatileManifest.INIT);
-      case WITHHELD_CHANGES -> null;
+      case WITHHELD_CHANGES, INDEXES -> null;
       case INIT -> members.get("init");
       case HOOK -> members.get(invocation.name());
       case MIGRATION ->

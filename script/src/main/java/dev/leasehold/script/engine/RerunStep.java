@@ -172,7 +172,7 @@ final class RerunStep extends Step {
             case SERVICE_CALL -> "callService " + operation.target + " " + operation.method;
             case CREATION -> "create " + operation.target;
             case EXCHANGE -> "exchange";
-            case DESTRUCTION, SLEEP, ATOMIC -> null;
+            case DESTRUCTION, SLEEP, ATOMIC, FIND -> null;
           };
       if (description != null && rerunHandler.isUnexpectedCall(description, isCompared)) {
         throw createTermination(operation.describe());

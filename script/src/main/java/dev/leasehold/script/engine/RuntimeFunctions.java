@@ -96,7 +96,7 @@ final class RuntimeFunctions {
 
   /** Returns 48 bits. Unlike those of {@code Math.random}, they do not follow from a seed. */
   private static long observeSecureBits(Step step) {
-    return step.hostAccess.observeSample(
+    return step.observeSample(
         host ->
             (step.release.isDeterministic() ? host.nextRandomSeed() : SECURE_RANDOM.nextLong())
                 >>> 16);

@@ -25,6 +25,7 @@ import dev.leasehold.script.state.Transaction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,7 +39,7 @@ import org.slf4j.LoggerFactory;
  * script cannot catch undoes any step, and ends the handler.
  */
 @SuppressWarnings("ReferenceEquality") // Nodes and script values have identity.
-sealed class Step permits RerunStep {
+sealed class Step permits RerunStep, IndexStep {
   private static final Logger LOGGER = LoggerFactory.getLogger(Step.class);
   private static final Pattern ENGINE_ERROR = Pattern.compile("(Type|Range|Reference|Syntax)Error");
   private static final int MAX_RESULT_BYTES = 16 << 20;
@@ -124,6 +125,8 @@ sealed class Step permits RerunStep {
       readOnlyScope = "an exchange's plan";
     } else if (invocation.kind() == HandlerKind.QUERY) {
       readOnlyScope = "a query";
+    } else if (invocation.kind() == HandlerKind.INDEXES) {
+      readOnlyScope = "an index";
     } else if (invocation.kind().isVolatile()) {
       readOnlyScope = invocation.kind() == HandlerKind.SIGNAL ? "a signal" : invocation.name();
       continuation.views.allowVolatileWrites();
@@ -208,15 +211,19 @@ sealed class Step permits RerunStep {
   /** Returns the time, which is constant during a step. */
   long getTimeMillis() {
     if (timeMillis == null) {
-      timeMillis = hostAccess.observeSample(ScriptHost::getWallTimeMillis);
+      timeMillis = observeSample(ScriptHost::getWallTimeMillis);
     }
     return timeMillis;
   }
 
+  /** Reads the time or random bits for a built-in function. */
+  long observeSample(ToLongFunction<ScriptHost> getter) {
+    return hostAccess.observeSample(getter);
+  }
+
   double generateRandom() {
     if (continuation.random == null) {
-      continuation.random =
-          new SplittableRandom(hostAccess.observeSample(ScriptHost::nextRandomSeed));
+      continuation.random = new SplittableRandom(observeSample(ScriptHost::nextRandomSeed));
     }
     return continuation.random.nextDouble();
   }

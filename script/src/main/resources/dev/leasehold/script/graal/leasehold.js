@@ -7,12 +7,13 @@ const FUNCTION_KEYS = ["init", "tick", "initVolatile", "frame", ...EXCHANGE_HOOK
 const VOLATILE_KEYS = ["initVolatile", "frame", "frameIntervalMs", "signals", "spatialViews"];
 const MIGRATION_KEYS = ["migrations", "reverseMigrations"];
 const ASYNC_TABLE_KEYS = ["methods", "queries"];
-const TABLE_KEYS = [...ASYNC_TABLE_KEYS, "views", "signals", ...MIGRATION_KEYS];
+const TABLE_KEYS = [...ASYNC_TABLE_KEYS, "views", "signals", "indexes", ...MIGRATION_KEYS];
 const OTHER_KEYS = ["stateVersion", "tickIntervalMs", "frameIntervalMs", "autoCreate", "playerAccess", "spatialViews"];
 const MIN_TICK_INTERVAL_MS = 10;
 const DEFAULT_FRAME_INTERVAL_MS = 100;
 const MAX_FRAME_INTERVAL_MS = 1000;
 const MAX_RADIUS = 1e9;
+const MAX_INDEX_COUNT = 16;
 const MAX_INT = 2 ** 31 - 1;
 
 function check(condition, message) {
@@ -115,6 +116,14 @@ export function defineObject(definition) {
   }
   for (let version = 2; version <= stateVersion; version++) {
     check(version in migrations, `stateVersion is ${stateVersion}, but migrations.${version} is missing`);
+  }
+  const indexNames = Object.keys(definition.indexes ?? {});
+  check(
+    indexNames.length <= MAX_INDEX_COUNT,
+    `indexes has ${indexNames.length} entries; the limit is ${MAX_INDEX_COUNT}`,
+  );
+  for (const name of indexNames) {
+    check(/^\w{1,64}$/.test(name), `The name of indexes.${name} must have 1 to 64 letters, digits or '_'`);
   }
   const volatileMembers = readVolatileMembers(definition);
   const { signals = {}, spatialViews = {} } = definition;

@@ -16,6 +16,9 @@ public interface StorageView extends AutoCloseable {
    */
   void scan(byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor);
 
+  /** As {@link #scan}, in descending order. */
+  void scanBackward(byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor);
+
   /** Adds a reference, which one more {@link #close} removes. */
   StorageView retain();
 

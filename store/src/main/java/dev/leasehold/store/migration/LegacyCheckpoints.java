@@ -99,7 +99,8 @@ public final class LegacyCheckpoints {
           localMessageCount,
           deadLetters,
           ShardMap.createProvisional(outboxes.size()),
-          null);
+          null,
+          List.of());
     }
   }
 

@@ -48,14 +48,31 @@ final class DatabaseView implements StorageView {
 
   @Override
   public void scan(byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor) {
+    scanRange(fromKey, toKey, /* isBackward= */ false, visitor);
+  }
+
+  private void scanRange(
+      byte[] fromKey, byte[] toKey, boolean isBackward, BiPredicate<byte[], byte[]> visitor) {
     changeReferenceCount(1);
-    try (Slice upperBound = new Slice(toKey);
+    try (Slice lowerBound = new Slice(fromKey);
+        Slice upperBound = new Slice(toKey);
         ReadOptions options =
-            new ReadOptions().setSnapshot(snapshot).setIterateUpperBound(upperBound);
+            new ReadOptions()
+                .setSnapshot(snapshot)
+                .setIterateLowerBound(lowerBound)
+                .setIterateUpperBound(upperBound);
         RocksIterator iterator = database.newIterator(options)) {
-      iterator.seek(fromKey);
+      if (isBackward) {
+        iterator.seekToLast();
+      } else {
+        iterator.seek(fromKey);
+      }
       while (iterator.isValid() && visitor.test(iterator.key(), iterator.value())) {
-        iterator.next();
+        if (isBackward) {
+          iterator.prev();
+        } else {
+          iterator.next();
+        }
       }
       iterator.status();
     } catch (RocksDBException error) {
@@ -63,6 +80,11 @@ final class DatabaseView implements StorageView {
     } finally {
       close();
     }
+  }
+
+  @Override
+  public void scanBackward(byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor) {
+    scanRange(fromKey, toKey, /* isBackward= */ true, visitor);
   }
 
   private UncheckedIOException reportError(RocksDBException cause) {

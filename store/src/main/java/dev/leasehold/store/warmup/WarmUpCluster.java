@@ -170,6 +170,9 @@ final class WarmUpCluster {
     }
 
     @Override
+    public void scanBackward(byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor) {}
+
+    @Override
     public void scan(byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor) {}
 
     @Override

@@ -83,9 +83,18 @@ final class MemoryStorage implements StorageView {
 
   @Override
   public void scan(byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor) {
+    visitEntries(entries.subMap(fromKey, toKey), visitor);
+  }
+
+  @Override
+  public void scanBackward(byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor) {
+    visitEntries(entries.subMap(fromKey, true, toKey, false).descendingMap(), visitor);
+  }
+
+  private void visitEntries(Map<byte[], byte[]> range, BiPredicate<byte[], byte[]> visitor) {
     checkOpen();
     readListener.run();
-    for (Map.Entry<byte[], byte[]> entry : entries.subMap(fromKey, toKey).entrySet()) {
+    for (Map.Entry<byte[], byte[]> entry : range.entrySet()) {
       if (!visitor.test(entry.getKey(), entry.getValue())) {
         return;
       }

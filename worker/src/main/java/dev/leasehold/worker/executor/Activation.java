@@ -85,6 +85,9 @@ final class Activation extends SchedulerEntry {
   /** Null unless the object has volatile state, sends signals or has a direct route. */
   @Nullable VolatileObject volatileObject;
 
+  /** Null unless the type has indexes, or the shard may have keys of the object. */
+  @Nullable IndexKeyState indexKeys;
+
   private @Nullable ObjectLog log;
   private boolean isLogUnusable;
   private boolean isDeactivationRequested;
@@ -138,6 +141,11 @@ final class Activation extends SchedulerEntry {
   private boolean isAwaitingShard;
   private long outageGraceEndNanos;
   private long lastUseNanos;
+
+  /** Calls of {@link #markUsed}, less those for background work. */
+  private long foregroundUseCount;
+
+  private boolean hasBackgroundUse;
   private long runnableSinceNanos;
 
   /** Null until a client's call has been delayed. */
@@ -173,6 +181,7 @@ final class Activation extends SchedulerEntry {
     isUnusedFeed = (header.flags() & ObjectFlags.UNUSED_FEED) != 0;
     isVersionEdited = (header.flags() & ObjectFlags.VERSION_EDITED) != 0;
     quarantine = header.quarantine();
+    indexKeys = (header.flags() & ObjectFlags.INDEXED) != 0 ? new IndexKeyState() : null;
     recordVersion = header.version();
     tickNumber = header.tickNumber();
     eventCount = header.eventCount();
@@ -524,6 +533,9 @@ final class Activation extends SchedulerEntry {
   private void setType(@Nullable TypeBinding newType) {
     type = newType;
     mayHavePendingSession = hasHook(TypeManifest.ON_CONNECT);
+    if (newType != null && !newType.manifest.indexes().isEmpty()) {
+      IndexKeyState.getOrCreate(this);
+    }
   }
 
   /** Returns whether the scripts that new handlers run define the hook. */
@@ -684,6 +696,18 @@ final class Activation extends SchedulerEntry {
 
   void markUsed(long nowNanos) {
     lastUseNanos = nowNanos;
+    foregroundUseCount++;
+  }
+
+  /** Records that the next {@link #markUsed} is for an index build or a bulk send. */
+  void markBackgroundUse() {
+    hasBackgroundUse = true;
+    foregroundUseCount--;
+  }
+
+  /** Returns whether only background work has needed this activation, so no input is likely. */
+  boolean hasOnlyBackgroundUse() {
+    return hasBackgroundUse && foregroundUseCount <= 0 && volatileObject == null;
   }
 
   /** Records that the mailbox's delay before {@code nowNanos} had another cause than load. */

@@ -301,6 +301,7 @@ final class ActivationDriver implements Scheduler.Tasks {
     crashLoops.beginRecovery(activation);
     logLimit.restoreGracePeriod(activation);
     SessionHooks.scheduleConnectionChecks(activation);
+    activation.registration.finds.resumeFinds(activation);
     clock.refresh();
   }
 
@@ -456,6 +457,9 @@ final class ActivationDriver implements Scheduler.Tasks {
   }
 
   private void endVisit(Activation activation, boolean isForInputs) {
+    if (activation.indexKeys != null && activation.indexKeys.takeRefreshRequest()) {
+      refreshIndexKeys(activation);
+    }
     VolatileObject volatileObject = activation.volatileObject;
     if (volatileObject != null) {
       if (isVolatileVisit) {
@@ -500,6 +504,14 @@ final class ActivationDriver implements Scheduler.Tasks {
     }
   }
 
+  private void refreshIndexKeys(Activation activation) {
+    turn.begin(activation);
+    handlers.updateIndexKeys();
+    turn.writeRecord(activation, 0);
+    activation.markBackgroundUse();
+    activation.markUsed(activation.getLastUseNanos());
+  }
+
   boolean canReleaseAsIdle(Activation activation) {
     return activation.isLoaded()
         // The next activation would begin the snapshot again, after these chunks.
@@ -526,6 +538,9 @@ final class ActivationDriver implements Scheduler.Tasks {
     long wakeTimeMillis = activation.getLog().getWakeTimeMillis();
     if (wakeTimeMillis != 0 && wakeTimeMillis - clock.getWallTimeMillis() < timeoutMillis) {
       return TimerWheel.NEVER;
+    }
+    if (activation.hasOnlyBackgroundUse()) {
+      return 0;
     }
     long idleMillis =
         (clock.getNanoTime() - activation.getLastUseNanos()) / TurnClock.NANOS_PER_MILLI;

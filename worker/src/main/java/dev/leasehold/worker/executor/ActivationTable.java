@@ -244,6 +244,15 @@ final class ActivationTable {
     }
   }
 
+  /** Makes the next visit write the index keys of {@code lease}, if it is still held. */
+  void refreshIndexKeys(WorkerMessage.Lease lease) {
+    Activation activation = activations.get(lease.objectId());
+    if (activation != null && activation.epoch == lease.epoch()) {
+      IndexKeyState.getOrCreate(activation).requestRefresh();
+      scheduler.wakeNow(activation);
+    }
+  }
+
   /** Lets the watched objects adopt a new release without waiting for an input. */
   void wakeWatchedActivations() {
     forEach(
@@ -304,7 +313,7 @@ final class ActivationTable {
     }
   }
 
-  private void addInput(Activation activation, Input input) {
+  void addInput(Activation activation, Input input) {
     if (activation.isDiscarded()) {
       refuseCall(activation, input);
       return;

@@ -10,6 +10,7 @@ import dev.leasehold.object.schedule.SleepTable;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.control.ScriptLogEntry;
+import dev.leasehold.protocol.index.IndexKeys;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.script.CallPreview;
 import dev.leasehold.script.HandlerKind;
@@ -55,6 +56,7 @@ final class HandlerRunner {
     replies = new ReplySender(clock, turn);
     exchanges = new ExchangeBridge(clock, turn, chainBudget, this);
     host = new ScriptBridge(context, clock, turn, releases, chainBudget, memory, exchanges);
+    turn.setIndexKeyUpdater(this::updateIndexKeys);
   }
 
   /** Returns the ID of the handler whose step ran last, or 0 if that was its first step. */
@@ -314,6 +316,24 @@ final class HandlerRunner {
     turn.getActivation().markRevived();
     enterRuntime("restore");
     host.planFirstTick();
+  }
+
+  /** Gives the next record of the current object the keys of its state. */
+  void updateIndexKeys() {
+    Activation activation = turn.getActivation();
+    TypeBinding type = activation.getType();
+    byte[] keys;
+    if (!activation.exists() || type == null || type.manifest.indexes().isEmpty()) {
+      keys = IndexKeys.NONE;
+    } else if (activation.getBlockingFailure() != null
+        || activation.getScript().getStateVersion() != type.manifest.stateVersion()) {
+      keys = IndexKeys.createPlaceholders(type.manifest.indexes());
+    } else {
+      host.beginStep(type.indexContext, false);
+      currentHandlerId = 0;
+      keys = activation.getScript().computeIndexKeys(type.scripts, type.manifest.indexes(), host);
+    }
+    IndexKeyState.getOrCreate(activation).setKeys(keys);
   }
 
   /** Logs an error that belongs to no handler under the name {@code function}. */

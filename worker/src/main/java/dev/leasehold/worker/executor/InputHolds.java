@@ -34,7 +34,9 @@ final class InputHolds {
       return false;
     }
     return switch (input) {
-      case Input.FromQuery _ -> false;
+      case Input.FromQuery query ->
+          query.deliveryId() == FindRunner.LOGGED_DELIVERY_ID
+              && activation.getBlockingFailure() != null;
       case Input.FromClient call ->
           wait != null
               && call.request() instanceof ObjectRequest.Invoke invoke

@@ -1,17 +1,23 @@
 package dev.leasehold.worker.executor;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.index.BulkSend;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.protocol.release.RuntimeTypes;
 import dev.leasehold.script.HandlerKind;
 import dev.leasehold.script.StepResult;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the function that an input names, checks that it may run, and starts its handler. */
 final class MethodInvoker {
+  /** A bulk send's message. Its arguments are the sender or "", the method, and that one's JSON. */
+  private static final String DELIVER = "leasehold:deliver";
+
   private final TurnClock clock;
   private final Turn turn;
   private final ChainBudget chainBudget;
@@ -42,6 +48,10 @@ final class MethodInvoker {
       Chain chain,
       ReplyAddress replyAddress) {
     MethodBinding method = findFunction(name, /* isHook= */ false);
+    if (method == null && name.equals(DELIVER) && BulkSend.isJobId(caller)) {
+      deliverBulkSend(StringArrays.parseJson(arguments), chain, replyAddress);
+      return;
+    }
     if (method == null
         && (sessions.tryRunRequest(name, arguments, caller, chain, replyAddress)
             || handlers
@@ -59,6 +69,41 @@ final class MethodInvoker {
       }
     } else {
       handlers.getReplies().sendFailure(replyAddress, name, chain.callId(), failure);
+    }
+  }
+
+  /**
+   * Runs the method as a send of the job's sender, unless the object has been destroyed. A call is
+   * answered at once, and fails only if the release has lost the method, which ends the job.
+   */
+  private void deliverBulkSend(List<String> fields, Chain chain, ReplyAddress jobAddress) {
+    Activation activation = turn.getActivation();
+    String sender = fields.get(0).isEmpty() ? null : fields.get(0);
+    String name = fields.get(1);
+    byte[] arguments = fields.get(2).getBytes(UTF_8);
+    activation.markBackgroundUse();
+    if (jobAddress instanceof ReplyAddress.ObjectCall
+        && findFunction(name, /* isHook= */ false) == null
+        && !activation.isAwaitingMigration()) {
+      handlers
+          .getReplies()
+          .sendFailure(
+              jobAddress,
+              name,
+              null,
+              RequestFailures.createNotFound(
+                  "The release of " + activation.objectId + " has no method " + name));
+    } else {
+      handlers.getReplies().sendResult(jobAddress, "null".getBytes(UTF_8));
+    }
+    if (activation.exists() && !activation.isDestructionPending()) {
+      invokeMethod(
+          name,
+          arguments,
+          sender,
+          /* queryOnly= */ false,
+          chain,
+          new ReplyAddress.OneWay(sender, arguments));
     }
   }
 

@@ -24,6 +24,7 @@ final class RecordBuffer {
   long wakeTimeMillis;
   final ByteWriter data = new ByteWriter();
   byte @Nullable [] deadLetter;
+  byte @Nullable [] indexKeys;
 
   private final EncodedList messages = new EncodedList();
   private final EncodedList replies = new EncodedList();
@@ -98,6 +99,7 @@ final class RecordBuffer {
   }
 
   void writeTo(ByteWriter output, String objectId) {
+    output.writeAddedCount(/* height= */ 1, indexKeys == null ? 0 : 1);
     output.writeString(objectId);
     output.writeLong(epoch);
     output.writeLong(version);
@@ -113,6 +115,10 @@ final class RecordBuffer {
     if (deadLetter != null) {
       output.writeBytes(deadLetter);
     }
+    if (indexKeys != null) {
+      output.writeBoolean(true);
+      output.writeBytes(indexKeys);
+    }
   }
 
   void clear() {
@@ -122,6 +128,7 @@ final class RecordBuffer {
     replies.clear();
     events.clear();
     deadLetter = null;
+    indexKeys = null;
   }
 
   private static void writeBytes(ByteWriter output, ByteWriter source) {

@@ -3,9 +3,11 @@ package dev.leasehold.worker.executor;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.ObjectIds;
+import dev.leasehold.protocol.release.IndexManifest;
 import dev.leasehold.protocol.release.Release;
 import dev.leasehold.protocol.release.RuntimeTypes;
 import dev.leasehold.protocol.release.TypeManifest;
+import dev.leasehold.protocol.shard.WorkerMessage;
 import dev.leasehold.script.LoadedRelease;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -44,7 +46,7 @@ final class ReleaseCache {
   private final Map<Integer, CompletableFuture<?>> pendingLoads = new HashMap<>();
   private final Set<Integer> retainedNumbers = new HashSet<>();
   private final Set<Activation> waitingActivations = new LinkedHashSet<>();
-  private final Map<ShardRegistration, Runnable> waitingRegistrations = new LinkedHashMap<>();
+  private final Map<Object, Runnable> waitingRegistrations = new LinkedHashMap<>();
 
   /** The highest release known to be active in any shard; 0 before the first deployment. */
   private volatile int activeNumber;
@@ -88,10 +90,10 @@ final class ReleaseCache {
 
   /**
    * Runs {@code action} once the active release is loaded. It replaces an earlier waiting action of
-   * {@code registration}.
+   * {@code owner}.
    */
-  void runWhenActiveIsLoaded(ShardRegistration registration, Runnable action) {
-    waitingRegistrations.put(registration, action);
+  void runWhenActiveIsLoaded(Object owner, Runnable action) {
+    waitingRegistrations.put(owner, action);
     resumeRegistrations();
   }
 
@@ -180,6 +182,19 @@ final class ReleaseCache {
         .filter(Objects::nonNull)
         .flatMap(entry -> entry.types().values().stream())
         .toList();
+  }
+
+  /** Lists the indexes that all objects have. Those that a canary changes are not among them. */
+  WorkerMessage.DeclareIndexes declareIndexes() {
+    Map<String, List<Long>> indexIdsByType = new TreeMap<>();
+    for (TypeBinding type : listActiveTypes()) {
+      indexIdsByType.merge(
+          type.manifest.name(),
+          type.manifest.indexes().stream().map(IndexManifest::id).toList(),
+          (activeIds, baseIds) -> activeIds.stream().filter(baseIds::contains).toList());
+    }
+    indexIdsByType.values().removeIf(List::isEmpty);
+    return new WorkerMessage.DeclareIndexes(activeNumber, indexIdsByType);
   }
 
   private int getBaseNumber() {

@@ -10,6 +10,7 @@ import dev.leasehold.object.schedule.ObjectTimer;
 import dev.leasehold.object.schedule.Schedule;
 import dev.leasehold.object.schedule.SleepTable;
 import dev.leasehold.protocol.control.ScriptLogEntry;
+import dev.leasehold.protocol.index.IndexQuery;
 import dev.leasehold.protocol.object.ObjectEvent;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.script.CallPreview;
@@ -312,6 +313,12 @@ final class ScriptBridge implements ScriptHost {
   @Override
   public void callService(long handlerId, int operationIndex, ServiceCall call) {
     queues.sendRequest(handlerId, operationIndex, call);
+  }
+
+  @Override
+  public void find(long handlerId, int operationIndex, IndexQuery query) {
+    Activation activation = turn.getActivation();
+    activation.registration.finds.beginFind(activation, handlerId, operationIndex, query);
   }
 
   @Override

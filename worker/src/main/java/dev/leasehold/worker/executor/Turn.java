@@ -9,6 +9,7 @@ import dev.leasehold.protocol.object.ObjectEvent;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.shard.CallKey;
 import dev.leasehold.protocol.shard.ChainRoot;
+import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.TurnInput;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -36,6 +37,7 @@ final class Turn {
   private final ArrayDeque<Runnable> deferredActions = new ArrayDeque<>();
 
   private ByteWriter scratch = new ByteWriter();
+  private Runnable indexKeyUpdater = () -> {};
   private @Nullable Activation activation;
   private @Nullable MethodBinding chargedMethod;
   private @Nullable ChainRoot root;
@@ -53,6 +55,11 @@ final class Turn {
     this.history = history;
     this.metrics = metrics;
     this.admission = admission;
+  }
+
+  /** {@code updater} computes the index keys of the current object. */
+  void setIndexKeyUpdater(Runnable updater) {
+    indexKeyUpdater = updater;
   }
 
   /** Begins the first turn of a group. */
@@ -222,6 +229,11 @@ final class Turn {
     Activation current = getActivation();
     if (current.getLog().hasChanges() || current.getStatusFlags() != initialStatusFlags) {
       current.getLog().advanceVersion();
+      if (current.indexKeys != null
+          && (current.getScript().hasStateDelta()
+              || (initialStatusFlags & ObjectFlags.EXISTS) == 0)) {
+        indexKeyUpdater.run();
+      }
     }
     if (scratch.getBuffer().length > MAX_RETAINED_BUFFER_BYTES) {
       scratch = new ByteWriter();

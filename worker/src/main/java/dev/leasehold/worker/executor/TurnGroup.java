@@ -314,6 +314,9 @@ final class TurnGroup {
     record.release = target.getRecordReleaseNumber();
     record.flags = flags | actionFlags;
     record.deadLetter = member.deadLetters.pollFirst();
+    if (target.indexKeys != null) {
+      record.indexKeys = target.indexKeys.takeUnwrittenKeys();
+    }
     target.registration.appendRecord(target.objectId, record);
     member.clearBuffers(currentIndex == 0 ? MAX_RETAINED_BUFFER_BYTES : MAX_RETAINED_MEMBER_BYTES);
   }

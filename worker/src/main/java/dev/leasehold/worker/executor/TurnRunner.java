@@ -355,6 +355,9 @@ final class TurnRunner {
   }
 
   private void runQueryMessage(Activation activation, Input.FromQuery input) {
+    if (input.deliveryId() == FindRunner.LOGGED_DELIVERY_ID) {
+      activation.registration.finds.consumeResult(activation, input.message());
+    }
     switch (input.message()) {
       case ObjectMessage.Request _ when activation.isAwaitingMigration() ->
           UnloggedQueries.requestLoggedRerun(activation, input.deliveryId());

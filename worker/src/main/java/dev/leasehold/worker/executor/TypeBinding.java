@@ -27,6 +27,9 @@ final class TypeBinding {
   /** Null if the type has no volatile state. */
   final @Nullable VolatileBinding volatileBinding;
 
+  /** Names the output and errors of the {@code indexes}. */
+  final HandlerContext indexContext;
+
   final int typeHash;
   final CreationRateLimit creationLimit;
 
@@ -48,6 +51,14 @@ final class TypeBinding {
             ? null
             : new VolatileBinding(typeName, manifest.volatileState());
     creationLimit = new CreationRateLimit(manifest);
+    indexContext =
+        new HandlerContext(
+            ReplyAddress.NONE,
+            "indexes",
+            releaseNumber,
+            new Chain(0, null, 0, 0, 0, CreatorTypes.NONE, null),
+            0,
+            null);
     isQueue = manifest.equals(RuntimeTypes.FEED) || manifest.equals(RuntimeTypes.SERVICE);
     isQueueSegment = manifest.equals(RuntimeTypes.SEGMENT);
     init = new MethodBinding(typeName, "init", HandlerKind.INIT);

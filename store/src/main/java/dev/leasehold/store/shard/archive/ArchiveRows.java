@@ -132,7 +132,8 @@ public final class ArchiveRows {
             snapshotSegment,
             row.logLength(),
             row.lengthBeforeSnapshot(),
-            row.groupKey()));
+            row.groupKey(),
+            row.indexKeys()));
   }
 
   static byte[] encodeRows(List<StorageEntry> rows) {

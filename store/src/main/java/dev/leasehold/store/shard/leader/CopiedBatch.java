@@ -34,7 +34,8 @@ final class CopiedBatch {
       int groupKey,
       long logOffset,
       long logStartVersion,
-      List<byte[]> events) {}
+      List<byte[]> events,
+      byte[] indexKeys) {}
 
   record Page(List<MoveStep.ObjectPart> objects, List<ShardResponse.StorageEntry> rows) {}
 
@@ -78,7 +79,14 @@ final class CopiedBatch {
         state.readEvents(object, changed.copiedEventCount).stream()
             .map(GatewayMessage.Event::payload)
             .toList();
-    images.addLast(new Image(log, object.getGroupKey(), logOffset, current.startVersion(), events));
+    images.addLast(
+        new Image(
+            log,
+            object.getGroupKey(),
+            logOffset,
+            current.startVersion(),
+            events,
+            state.objects.indexKeys.getKeys(object.getHandle())));
     changed.copiedLog = current;
     changed.copiedEventCount = object.getEventCount();
     copiedBytes += log.countTailBytes() + events.stream().mapToLong(event -> event.length).sum();
@@ -92,6 +100,7 @@ final class CopiedBatch {
       parts.add(readPart(view, freeBytes));
       freeBytes -=
           HEADER_BYTES
+              + parts.getLast().indexKeys().length
               + parts.getLast().segments().stream().mapToLong(segment -> segment.length).sum();
     }
     Page page = new Page(parts, rows);
@@ -125,6 +134,12 @@ final class CopiedBatch {
     sentSegmentCount = 0;
     sentBytes = 0;
     return new MoveStep.ObjectPart(
-        header, image.groupKey(), image.logStartVersion(), logOffset, part.log(), image.events());
+        header,
+        image.groupKey(),
+        image.logStartVersion(),
+        logOffset,
+        part.log(),
+        image.events(),
+        image.indexKeys());
   }
 }

@@ -42,6 +42,7 @@ final class RequestHandler {
   private final ShardReports reports;
   private final RangeMoves moves;
   private final Redirects redirects;
+  private final IndexFinder indexes;
   private final ClusterRouter router;
 
   RequestHandler(
@@ -59,7 +60,9 @@ final class RequestHandler {
       ShardReports reports,
       RangeMoves moves,
       Redirects redirects,
+      IndexFinder indexes,
       ClusterRouter router) {
+    this.indexes = indexes;
     this.moves = moves;
     this.redirects = redirects;
     this.reports = reports;
@@ -103,6 +106,8 @@ final class RequestHandler {
               read.objectIds(),
               callback,
               keys -> ObjectLister.readObjects(images, state.objects, keys, callback));
+      case ShardRequest.Find find -> indexes.findEntries(find.query(), callback);
+      case ShardRequest.ScanIndex scan -> indexes.scanEntries(scan.query(), callback);
       case ShardRequest.ContinueLog read -> images.continueLog(read, callback);
       case ShardRequest.FindObjects find ->
           readObjects(

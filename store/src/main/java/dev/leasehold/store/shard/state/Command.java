@@ -148,4 +148,12 @@ public sealed interface Command {
 
   @Tag(190)
   record ApplyMoveStep(MoveStep step) implements Command {}
+
+  /** Makes these the indexes of {@code type}. See {@link ShardIndexes}. */
+  @Tag(405)
+  record BeginIndexBuild(String type, List<Long> indexIds) implements Command {}
+
+  /** Every object has been seen with these indexes' keys since the {@link BeginIndexBuild}. */
+  @Tag(406)
+  record CompleteIndexBuild(List<Long> indexIds) implements Command {}
 }

@@ -99,8 +99,9 @@ final class ForeignRowApplier {
     headers.setWakeTimeMillis(handle, header.wakeTimeMillis());
     headers.setFailureCount(handle, header.failureCount());
     headers.setGroupKey(handle, part.groupKey());
-    state.setStatusFlags(handle, header.flags());
+    state.setCopiedStatusFlags(handle, header.flags());
     headers.setFlags(handle, header.flags());
+    state.objects.setIndexKeys(handle, part.indexKeys());
     object.setQuarantine(header.quarantine());
     if (part.logOffset() == 0) {
       state.objects.appendLog(handle, StorageKeys.EMPTY, 0, 0, REPLACES_LOG);

@@ -352,7 +352,11 @@ public final class HeaderTable {
 
   /** Interprets the result of {@link #captureRows}. It overwrites this table's first header. */
   ObjectChange readChange(
-      LongBuffer source, int handle, String objectId, @Nullable Quarantine quarantine) {
+      LongBuffer source,
+      int handle,
+      String objectId,
+      @Nullable Quarantine quarantine,
+      byte[] indexKeys) {
     source.get(hot, getHotIndex(0), HOT_WORD_COUNT).get(cold, 0, COLD_WORD_COUNT);
     return new ObjectChange(
         handle,
@@ -365,7 +369,8 @@ public final class HeaderTable {
             getCold(0, SNAPSHOT_SEGMENT),
             getLogLength(0),
             getCold(0, LENGTH_BEFORE_SNAPSHOT),
-            getGroupKey(0)),
+            getGroupKey(0),
+            indexKeys),
         getLastFragment(0),
         getCold(0, SAVED_FIRST_SEGMENT),
         Math.min(getCold(0, SAVED_END_SEGMENT), getFirstSegment(0)),

@@ -206,6 +206,8 @@ final class MoveApplier {
     if (hasNewMap) {
       if (end.handover() != null) {
         acceptHandover(end.handover());
+      } else {
+        checkGainedRanges(end.shardMap(), prepared.routing);
       }
       giveUpLostRanges(new ShardRouting(end.shardMap(), prepared.routing.localShardId()));
       state.setShardMap(end.shardMap());
@@ -228,6 +230,7 @@ final class MoveApplier {
     state.maxDeletedEpoch = Math.max(state.maxDeletedEpoch, handover.maxDeletedEpoch());
     state.maxDeletedVersion = Math.max(state.maxDeletedVersion, handover.maxDeletedVersion());
     state.calls.mergeExpiry(handover.callExpiry());
+    state.indexes.adoptObjects(handover.completeIndexIds());
     handover
         .receivedEnds()
         .forEach((shardId, end) -> state.outboxes[shardId].skipTo(end, observer));
@@ -272,6 +275,7 @@ final class MoveApplier {
         state.outboxes[shardId].trim(Long.MAX_VALUE);
       }
     }
+    checkGainedRanges(shardMap, prepared.routing);
     giveUpLostRanges(routing);
     if (!previous.hasShard(routing.localShardId())) {
       joinCluster(shardMap.version());
@@ -309,6 +313,13 @@ final class MoveApplier {
     state.calls.listRunningCalls(isForeign).forEach(state.calls::removeRunningCall);
     messages.forwardMessages(isForeign, routing.shardMap(), Long.MAX_VALUE);
     moves.requestedSweep++;
+  }
+
+  /** A range that arrives without a handover, after a loss of log entries, may lack index keys. */
+  private void checkGainedRanges(ShardMap newMap, ShardRouting previous) {
+    if (previous.hasLostRangeSince(newMap)) {
+      state.indexes.adoptObjects(List.of());
+    }
   }
 
   private ShardResponse refuseMapVersion(long mapVersion) {

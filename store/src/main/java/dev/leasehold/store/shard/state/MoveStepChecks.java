@@ -2,6 +2,7 @@ package dev.leasehold.store.shard.state;
 
 import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.codec.DecodingException;
+import dev.leasehold.protocol.index.IndexKeys;
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.protocol.shard.MoveStep;
 import dev.leasehold.protocol.shard.ShardResponse;
@@ -60,6 +61,9 @@ public final class MoveStepChecks {
   private static @Nullable String findPageError(MoveStep.StorePage page) {
     if (!page.objects().stream().allMatch(part -> ObjectIds.isValid(part.header().objectId()))) {
       return "a page has an invalid object ID";
+    }
+    if (!page.objects().stream().allMatch(part -> IndexKeys.isWellFormed(part.indexKeys()))) {
+      return "a page has malformed index keys";
     }
     return page.rows().stream().allMatch(MoveStepChecks::isCallOrDeadLetter)
         ? null

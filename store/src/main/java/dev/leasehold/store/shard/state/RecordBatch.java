@@ -66,6 +66,7 @@ public final class RecordBatch extends ObjectKeys {
     List<byte[]> events = List.of();
     @Nullable StoredCallKey consumedCall;
     byte @Nullable [] deadLetter;
+    byte @Nullable [] indexKeys;
   }
 
   record Reply(StoredCallKey call, byte[] reply) {}

@@ -32,7 +32,8 @@ public record ShardMetadata(
     long localMessageCount,
     DeadLetterTable.@Nullable Row deadLetters,
     ShardMap shardMap,
-    @Added MoveState.@Nullable Row moves) {
+    @Added MoveState.@Nullable Row moves,
+    @Added List<ShardIndexes.Row> indexes) {
   /** Covers all of the shard's keys and values. */
   public static final int FORMAT_VERSION = 5;
 
@@ -55,7 +56,8 @@ public record ShardMetadata(
         0,
         null,
         shardMap,
-        null);
+        null,
+        List.of());
   }
 
   /** {@code initialMap} is the map of a shard without data. */
@@ -91,7 +93,8 @@ public record ShardMetadata(
         localMessageCount,
         deadLetters,
         shardMap,
-        moves);
+        moves,
+        indexes);
   }
 
   public byte[] encode() {

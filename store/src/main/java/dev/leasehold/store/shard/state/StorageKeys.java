@@ -25,6 +25,9 @@ public final class StorageKeys {
   /** Wake time, object ID: empty. Lists the timers of all other objects. */
   public static final byte TIMER = 'T';
 
+  /** Index ID, an entry of {@link dev.leasehold.protocol.index.IndexKey}: empty. */
+  public static final byte INDEX = 'X';
+
   /** Timestamp of the call ID, {@link CallIdentity}: {@link CallTable.SavedCall}. */
   public static final byte CALL = 'C';
 

@@ -1,5 +1,6 @@
 package dev.leasehold.store.shard.state;
 
+import dev.leasehold.protocol.index.IndexKey;
 import dev.leasehold.protocol.shard.ChannelMessage;
 import java.util.function.Consumer;
 
@@ -18,6 +19,7 @@ public final class StoredRows {
       case StorageKeys.SEGMENT, StorageKeys.DEAD_LETTER, StorageKeys.QUEUE ->
           visitor.accept(StorageKeys.decodeNumberedKeyId(key));
       case StorageKeys.TIMER -> visitor.accept(StorageKeys.decodeTimedKeyId(key));
+      case StorageKeys.INDEX -> visitor.accept(IndexKey.decodeObjectId(key));
       case StorageKeys.CALL -> visitor.accept(CallIdentity.fromStorageKey(key).objectId());
       case StorageKeys.MESSAGE -> visitor.accept(MessageRow.CODEC.decode(value).target());
       case StorageKeys.RECENT_MESSAGES ->

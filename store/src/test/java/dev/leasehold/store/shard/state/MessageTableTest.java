@@ -55,6 +55,12 @@ class MessageTableTest {
     }
 
     @Override
+    public void scanBackward(byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor) {
+      readCount.incrementAndGet();
+      view.scanBackward(fromKey, toKey, visitor);
+    }
+
+    @Override
     public StorageView retain() {
       view.retain();
       return this;

@@ -1,0 +1,24 @@
+package dev.leasehold.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Runs {@link IndexSimulation}; {@code -Dleasehold.indexSeeds=N} runs more seeds. */
+class IndexFaultTest {
+  private static final int SEED_COUNT = Integer.getInteger("leasehold.indexSeeds", 12);
+
+  @Test
+  void indexEqualsStateAndBulkSendsArriveOnce() {
+    try (SimulatedWorld world = IndexSimulation.createWorld()) {
+      int pageCount =
+          IntStream.rangeClosed(1, SEED_COUNT)
+              .map(seed -> IndexSimulation.runSeed(seed, world))
+              .sum();
+      assertThat(pageCount)
+          .as("pages that were checked during faults")
+          .isGreaterThan(10 * SEED_COUNT);
+    }
+  }
+}
