@@ -1,5 +1,5 @@
 /** @import { CallOptions, ClientOptions, Problem, SubscribeOptions, Subscription, WatchOptions } from "./index.js" */
-/** @import { FeedEntry, FeedOptions, ServiceHandlers, ServiceOptions } from "./index.js" */
+/** @import { FeedEntry, FeedOptions, FindOptions, ServiceHandlers, ServiceOptions } from "./index.js" */
 /** @import { ClaimHandler } from "./queue-consumer.js" */
 /** @import { EventMessage, Notification } from "./connection.js" */
 import { computeBackoffMs } from "./backoff.js";
@@ -89,6 +89,27 @@ export class LeaseholdClient {
       this.#calls.delete(call);
       this.#unresolvedCalls.recordOutcome(call.key, call.failureCode === "outcome_unknown");
     }
+  }
+
+  /**
+   * @param {string} type
+   * @param {string} index
+   * @param {FindOptions & { timeoutMs?: number }} [options]
+   * @returns {Promise<any>}
+   */
+  async find(type, index, { timeoutMs, ...bounds } = {}) {
+    return (await this.call(`leasehold-type/${type}`, "find", { ...bounds, index }, { timeoutMs })).result;
+  }
+
+  /**
+   * @param {string} type
+   * @param {string} method
+   * @param {unknown} [args]
+   * @param {CallOptions & { ratePerSecond?: number }} [options]
+   * @returns {Promise<any>}
+   */
+  async sendToType(type, method, args = {}, { ratePerSecond, ...options } = {}) {
+    return (await this.call(`leasehold-type/${type}`, "sendToType", { method, args, ratePerSecond }, options)).result;
   }
 
   /**

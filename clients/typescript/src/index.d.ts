@@ -192,6 +192,44 @@ export interface Consumer {
   close(): Promise<void>;
 }
 
+export type KeyPart = null | boolean | number | string;
+
+/** Each bound is the leading parts of a key, or its first part alone. */
+export interface FindOptions {
+  /** Only keys that begin with these parts. */
+  prefix?: KeyPart | readonly KeyPart[];
+  /** Only keys from this one on. */
+  from?: KeyPart | readonly KeyPart[];
+  /** Only keys below this one. */
+  to?: KeyPart | readonly KeyPart[];
+  /** Begins at the highest key. */
+  reverse?: boolean;
+  /** 1 to 1000. Default 100. */
+  limit?: number;
+  /** The `cursor` of the previous page. */
+  cursor?: string | null;
+}
+
+export interface FindResult {
+  objects: { id: string; key: KeyPart[] }[];
+  /** `null` on the last page. */
+  cursor: string | null;
+}
+
+/** The result of `sendToType`, and of the job's `getProgress` and `cancel`. */
+export interface BulkSendProgress {
+  /** The job's object ID. */
+  job: string;
+  type: string;
+  method: string;
+  sender: string | null;
+  status: "running" | "done" | "cancelled" | "failed";
+  sentCount: number;
+  startTimeMs: number;
+  endTimeMs: number | null;
+  error: string | null;
+}
+
 /** Connects in the background, and stays connected until closed. */
 export class LeaseholdClient {
   constructor(options: ClientOptions);
@@ -203,6 +241,17 @@ export class LeaseholdClient {
     args?: unknown,
     options?: CallOptions,
   ): Promise<CallResult<Result>>;
+
+  /** Reads a page of one of a type's `indexes`. Needs a service or admin token. */
+  find(type: string, index: string, options?: FindOptions & { timeoutMs?: number }): Promise<FindResult>;
+
+  /** Starts a job that sends to every existing object of `type` exactly once. Needs a service or admin token. */
+  sendToType(
+    type: string,
+    method: string,
+    args?: unknown,
+    options?: CallOptions & { ratePerSecond?: number },
+  ): Promise<BulkSendProgress>;
 
   /**
    * Subscribes to an object's events; a client can have one subscription per object. Every event

@@ -1,4 +1,4 @@
-import type { CallOptions, CallResult, ObjectEvent, Watch, WatchOptions } from "../index.js";
+import type { CallOptions, CallResult, FindOptions, FindResult, ObjectEvent, Watch, WatchOptions } from "../index.js";
 
 export { LeaseholdError, RefusedError } from "../index.js";
 
@@ -92,6 +92,8 @@ export interface TestWorld {
     args?: unknown,
     options?: WatchOptions<Value> & { player?: string },
   ): Promise<Watch<Value>>;
+  /** Reads a page of one of a type's `indexes`. */
+  find(type: string, index: string, options?: FindOptions): Promise<FindResult>;
   /** Sends a signal, and resolves 20 ms later. Rejects if a gateway would refuse it. Frames run during `advanceTime`. */
   signal(objectId: string, name: string, args?: unknown, options?: { player?: string; caller?: string }): Promise<void>;
   /** Rejects with `not_found` if the object does not exist. */
@@ -102,7 +104,7 @@ export interface TestWorld {
   listEvents(objectId: string, options?: { after?: number }): Promise<ObjectEvent[]>;
   /** Runs the ticks, timers and sleeps of that period. With `skipTicks`, ticks are paused meanwhile. */
   advanceTime(durationMs: number, options?: { skipTicks?: boolean }): Promise<void>;
-  /** Runs until no message, handler or exchange is open. `timeoutMs` is 60,000 by default. */
+  /** Runs until no message, handler, exchange or bulk send is open. `timeoutMs` is 60,000 by default. */
   waitUntilIdle(options?: { timeoutMs?: number }): Promise<void>;
   /** Hot-swaps the scripts of `directory`, by default the current files of the world's own. */
   deploy(directory?: string | URL): Promise<void>;

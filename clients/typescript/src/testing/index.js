@@ -27,7 +27,8 @@ export async function createTestWorld(
   const session = new WorldSession(host, onLog, onError);
   await session.sendRequest("Create", options);
 
-  return {
+  /** @type {Testing.TestWorld} */
+  const world = {
     get timeMs() {
       return session.timeMs;
     },
@@ -44,6 +45,9 @@ export async function createTestWorld(
         callId: callId === undefined ? null : requireString("callId", callId),
         timeoutMs: requireInteger("timeoutMs", timeoutMs, 1, MAX_TIMEOUT_MS),
       });
+    },
+    async find(type, index, options = {}) {
+      return (await world.call(`leasehold-type/${type}`, "find", { ...options, index })).result;
     },
     async signal(objectId, name, args = {}, identity = {}) {
       await session.sendRequest("SendSignal", {
@@ -81,6 +85,7 @@ export async function createTestWorld(
     },
     close: () => session.close(),
   };
+  return world;
 }
 
 /**

@@ -1,8 +1,10 @@
 package dev.leasehold.cli;
 
+import dev.leasehold.cli.admin.BulkSendCommand;
 import dev.leasehold.cli.admin.CallCommand;
 import dev.leasehold.cli.admin.DeadLettersCommand;
 import dev.leasehold.cli.admin.DeployCommand;
+import dev.leasehold.cli.admin.FindCommand;
 import dev.leasehold.cli.admin.HandlersCommand;
 import dev.leasehold.cli.admin.InspectCommand;
 import dev.leasehold.cli.admin.LogsCommand;
@@ -62,6 +64,8 @@ import picocli.CommandLine.Command;
       InspectCommand.class,
       ObjectsCommand.class,
       ObjectCommand.class,
+      FindCommand.class,
+      BulkSendCommand.class,
       LogsCommand.class,
       TopCommand.class,
       TraceCommand.class,

@@ -8,6 +8,7 @@ import dev.leasehold.gateway.auth.Authenticator;
 import dev.leasehold.gateway.auth.PlayerQuotas;
 import dev.leasehold.gateway.connection.ClientConnections;
 import dev.leasehold.gateway.forwarding.Forwarder;
+import dev.leasehold.gateway.forwarding.TypeCalls;
 import dev.leasehold.gateway.forwarding.WorldView;
 import dev.leasehold.gateway.http.AssetRoutes;
 import dev.leasehold.gateway.http.HttpServer;
@@ -95,7 +96,14 @@ public final class GatewayServer implements AutoCloseable {
     for (ClusterRouter router : routers) {
       var nettyLoop = ((NettyEventLoop) router.getLoop()).getNettyLoop();
       Forwarder forwarder = new Forwarder(router.getLoop(), links, directNetwork);
-      ObjectApi api = new ObjectApi(router.getLoop(), clockMillis, forwarder, quotas, metrics);
+      ObjectApi api =
+          new ObjectApi(
+              router.getLoop(),
+              clockMillis,
+              forwarder,
+              new TypeCalls(forwarder, router)::submitCall,
+              quotas,
+              metrics);
       ClientConnections connections =
           new ClientConnections(
               nettyLoop,

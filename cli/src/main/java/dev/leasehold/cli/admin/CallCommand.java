@@ -2,11 +2,9 @@ package dev.leasehold.cli.admin;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.admin.client.AdminClient;
-import dev.leasehold.admin.client.AdminException;
 import dev.leasehold.cli.TerminalText;
 import dev.leasehold.protocol.CallIds;
 import java.io.IOException;
-import java.net.ConnectException;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -19,19 +17,6 @@ import picocli.CommandLine.Parameters;
     description = "Call a method or query, and print its result.",
     footer = "%nExample: leasehold call player/ann join '{\"name\": \"Ann\"}'")
 public final class CallCommand extends AdminCommand {
-  private static final int MAX_ATTEMPT_COUNT = 3;
-
-  private enum FailureKind {
-    /** The outcome of the call, whichever attempt ran it. */
-    FINAL,
-    /** This attempt was not executed, and a later one may be. */
-    TRANSIENT,
-    /** This attempt was not executed, for a cause that an immediate retry would meet too. */
-    REJECTED,
-    /** This attempt may have been executed. */
-    UNKNOWN
-  }
-
   @Parameters(index = "0", paramLabel = "ID", description = "Object ID, as type/key.")
   private String objectId = "";
 
@@ -76,7 +61,9 @@ public final class CallCommand extends AdminCommand {
       client.post("/v1/admin/trace", Map.of("callId", callId));
     }
     try {
-      JsonNode reply = callWithRetries(client, body);
+      JsonNode reply =
+          new RetriedCall(client, objectId, method, callId, isSuppliedId, caller)
+              .run(body, output.getErrorWriter());
       output.print(reply, reply.path("result").toPrettyString());
     } finally {
       if (isTraced) {
@@ -96,46 +83,5 @@ public final class CallCommand extends AdminCommand {
       text = "warning: cannot read the trace of call " + callId + ": " + error.getMessage();
     }
     output.getErrorWriter().println(TerminalText.escapeLines(text));
-  }
-
-  private JsonNode callWithRetries(AdminClient client, Object body)
-      throws IOException, InterruptedException {
-    boolean possiblyExecuted = false;
-    for (int attempt = 1; ; attempt++) {
-      try {
-        return client.call(objectId, method, body, callId, caller);
-      } catch (IOException e) {
-        FailureKind kind = classifyFailure(e);
-        if (kind == FailureKind.FINAL || (attempt == 1 && e instanceof ConnectException)) {
-          throw e;
-        }
-        possiblyExecuted |= kind == FailureKind.UNKNOWN;
-        if (kind == FailureKind.REJECTED || attempt == MAX_ATTEMPT_COUNT) {
-          if (!possiblyExecuted && !(isSuppliedId && kind == FailureKind.TRANSIENT)) {
-            throw e;
-          }
-          output.getErrorWriter().println("To repeat this call safely, add --call-id " + callId);
-          throw AdminException.createUnknownOutcome(callId, e);
-        }
-        Thread.sleep(250L * attempt);
-      }
-    }
-  }
-
-  private static FailureKind classifyFailure(IOException failure) {
-    if (!(failure instanceof AdminException response)) {
-      return failure instanceof ConnectException ? FailureKind.TRANSIENT : FailureKind.UNKNOWN;
-    }
-    return switch (response.getCode()) {
-      case "unavailable", "overloaded" -> FailureKind.TRANSIENT;
-      case "refused", "script_error", "call_id_conflict" ->
-          response.getProblem().path("retrySafe").asBoolean()
-              ? FailureKind.REJECTED
-              : FailureKind.FINAL;
-      // A response without a code comes from a proxy.
-      case "outcome_unknown", "" ->
-          response.getStatus() >= 500 ? FailureKind.UNKNOWN : FailureKind.REJECTED;
-      default -> FailureKind.REJECTED;
-    };
   }
 }

@@ -15,6 +15,8 @@ declare module "leasehold" {
     clear(): void;
     /** Returns the entries with `from <= key < to`. With `reverse`, `limit` counts from the highest key. */
     range(options?: { from?: string; to?: string; limit?: number; reverse?: boolean }): [string, V][];
+    /** Counts the keys below `key`, or with `reverse` those above it. `key` need not be in the map. */
+    getRank(key: string, options?: { reverse?: boolean }): number;
     entries(): IterableIterator<[string, V]>;
     keys(): IterableIterator<string>;
     values(): IterableIterator<V>;

@@ -1,6 +1,7 @@
 package dev.leasehold.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.time.Duration;
@@ -28,6 +29,7 @@ import org.slf4j.LoggerFactory;
  * }</pre>
  */
 public final class LeaseholdClient implements AutoCloseable {
+  private static final String TYPE_ID_PREFIX = "leasehold-type/";
   private final Duration callTimeout;
   private final HttpClient httpClient;
   private final ScheduledThreadPoolExecutor executor;
@@ -76,6 +78,39 @@ public final class LeaseholdClient implements AutoCloseable {
   public CallResult call(
       String objectId, String method, @Nullable Object arguments, CallOptions options) {
     return awaitResult(submitCall(objectId, method, arguments, options));
+  }
+
+  /** Reads a page of one of a type's indexes. Needs a service or admin token. */
+  public FindResult find(String type, String index, FindOptions options) {
+    ObjectNode request = Json.MAPPER.valueToTree(options);
+    return call(TYPE_ID_PREFIX + type, "find", request.put("index", index))
+        .convertTo(FindResult.class);
+  }
+
+  /**
+   * Starts a job that sends to every existing object of {@code type} exactly once. Needs a service
+   * or admin token.
+   *
+   * @param ratePerSecond null for no limit
+   * @return the job's object ID, which has the query {@code getProgress} and the method {@code
+   *     cancel}
+   */
+  public String sendToType(
+      String type,
+      String method,
+      @Nullable Object arguments,
+      @Nullable Integer ratePerSecond,
+      CallOptions options) {
+    ObjectNode request =
+        Json.MAPPER
+            .createObjectNode()
+            .put("method", method)
+            .put("ratePerSecond", ratePerSecond)
+            .putPOJO("args", arguments == null ? Map.of() : arguments);
+    return call(TYPE_ID_PREFIX + type, "sendToType", request, options)
+        .result()
+        .path("job")
+        .asText();
   }
 
   /** Starts a call. The future completes on a thread of its own, so its callbacks may block. */

@@ -162,6 +162,7 @@ public final class Deployer {
     WaitingMigrations waiting = null;
     RolledBackHandlers rolledBack = null;
     List<String> warnings = new ArrayList<>();
+    new IndexChanges(running.base().manifest(), release).describeBuilds().ifPresent(warnings::add);
     List<String> changedSettings = running.listChangedSettings(scripts);
     if (previousNumber > 0 && !changedSettings.isEmpty()) {
       warnings.add(

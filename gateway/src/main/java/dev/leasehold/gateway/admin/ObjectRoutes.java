@@ -14,6 +14,7 @@ import dev.leasehold.gateway.http.RouteRequest;
 import dev.leasehold.gateway.http.RouteResponse;
 import dev.leasehold.gateway.http.Routes;
 import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.index.BulkSend;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ObjectRequest;
 import dev.leasehold.protocol.release.TypeManifest;
@@ -25,9 +26,12 @@ import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardRequest.ObjectFilter;
 import dev.leasehold.protocol.shard.ShardResponse.ObjectSummary;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Lists, moves, edits and quarantines objects, and lists and cancels their suspended handlers. */
@@ -35,6 +39,8 @@ final class ObjectRoutes {
   /** An edit's number beyond the range of a double must stay invalid, and not become a string. */
   private static final ObjectMapper JSON =
       JsonMapper.builder().disable(JsonWriteFeature.WRITE_NAN_AS_STRINGS).build();
+
+  private static final int MAX_BULK_SEND_COUNT = 10_000;
 
   private record MoveBody(@Nullable String id, @Nullable String worker) {}
 
@@ -62,6 +68,7 @@ final class ObjectRoutes {
   void register(Routes routes) {
     routes.addAdmin("GET", "/v1/admin/objects", this::listObjects);
     routes.addAdmin("GET", "/v1/admin/type-methods", this::listMethods);
+    routes.addAdmin("GET", "/v1/admin/bulk-sends", _ -> listBulkSends());
     routes.addAdmin(
         "POST", "/v1/admin/objects/move", request -> moveObject(request.readJson(MoveBody.class)));
     routes.addAdmin(
@@ -112,6 +119,29 @@ final class ObjectRoutes {
       }
     }
     return RouteResponse.json(listing);
+  }
+
+  /** Lists the progress of the jobs, newest first. One that expires meanwhile is left out. */
+  private RouteResponse listBulkSends() throws IOException {
+    var query = new ObjectRequest.Invoke("getProgress", "{}".getBytes(UTF_8), null, false);
+    List<JsonNode> jobs = new ArrayList<>();
+    List<CompletableFuture<ObjectReply.Success>> replies =
+        listings
+            .listObjects(ObjectFilter.ALL, BulkSend.getJobId(""), null, "", MAX_BULK_SEND_COUNT)
+            .stream()
+            .map(job -> caller.callObject(job.header().objectId(), query, CallMode.READ, null))
+            .toList();
+    for (CompletableFuture<ObjectReply.Success> reply : replies) {
+      try {
+        jobs.add(JSON.readTree(ClusterAccess.awaitResult(reply).result()));
+      } catch (ApiException error) {
+        if (error.getCode() != ErrorCode.NOT_FOUND) {
+          throw error;
+        }
+      }
+    }
+    jobs.sort(Comparator.comparingLong(job -> -job.path("startTimeMs").asLong()));
+    return RouteResponse.json(Map.of("jobs", jobs));
   }
 
   /** Lists what the active release declares for a type, which is nothing if it lacks the type. */

@@ -83,6 +83,7 @@ final class ReleaseCheck {
     }
     boolean checksAll = checks == DeploymentOptions.Checks.ALL;
     Set<String> problems = new LinkedHashSet<>();
+    new IndexChanges(running.base().manifest(), next).findCanaryConflict().ifPresent(problems::add);
     // Handlers come first, because one that ends meanwhile can leave a message or timer.
     if (!removed.methods().isEmpty()) {
       findHandlerConflict(handlers.fetchWorldRows())

@@ -5,6 +5,7 @@ import dev.leasehold.gateway.auth.Authenticator;
 import dev.leasehold.gateway.auth.Principal;
 import dev.leasehold.gateway.forwarding.Call;
 import dev.leasehold.gateway.forwarding.Subscription;
+import dev.leasehold.gateway.forwarding.TypeCalls;
 import dev.leasehold.gateway.http.Endpoint;
 import dev.leasehold.gateway.http.HttpExchange;
 import dev.leasehold.gateway.http.RouteEndpoint;
@@ -28,11 +29,13 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves {@code /v1/objects} and {@code /v1/ws} on the event loop, and delegates other requests.
+ * Serves {@code /v1/objects}, {@code /v1/types} and {@code /v1/ws} on the event loop, and delegates
+ * other requests.
  */
 public final class ApiEndpoint implements Endpoint {
   private static final List<String> WEBSOCKET_PATH = List.of("v1", "ws");
   private static final List<String> OBJECTS_PATH = List.of("v1", "objects");
+  private static final List<String> TYPES_PATH = List.of("v1", "types");
 
   /** The wildcard, which tracing headers need, does not cover Authorization. */
   private static final String CROSS_ORIGIN_HEADERS =
@@ -146,6 +149,9 @@ public final class ApiEndpoint implements Endpoint {
         principal.get().requireAdmin();
         return acceptInspection(exchange, objectId);
       }
+    } else if (path.size() == 4 && path.subList(0, 2).equals(TYPES_PATH)) {
+      exchange.requireMethod(HttpMethod.POST);
+      return acceptCall(exchange, principal.get(), TypeCalls.ID_PREFIX + path.get(2), path.get(3));
     } else if (path.equals(WEBSOCKET_PATH)) {
       exchange.requireMethod(HttpMethod.GET);
       return acceptWebSocket(exchange, exchange.getBearerToken() == null ? null : principal.get());

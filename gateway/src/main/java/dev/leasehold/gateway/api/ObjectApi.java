@@ -10,6 +10,7 @@ import dev.leasehold.gateway.forwarding.LongPoll;
 import dev.leasehold.gateway.forwarding.SessionRegistry;
 import dev.leasehold.gateway.forwarding.Subscriber;
 import dev.leasehold.gateway.forwarding.Subscription;
+import dev.leasehold.gateway.forwarding.TypeCalls;
 import dev.leasehold.gateway.forwarding.Watch;
 import dev.leasehold.gateway.forwarding.WorldView;
 import dev.leasehold.gateway.json.JsonInput;
@@ -26,6 +27,7 @@ import dev.leasehold.transport.EventLoop;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
@@ -45,6 +47,10 @@ public final class ObjectApi {
   private final EventLoop loop;
   private final LongSupplier clockMillis;
   private final Forwarder forwarder;
+
+  /** See {@link TypeCalls#submitCall}. */
+  private final BiConsumer<Call, Consumer<ObjectReply>> typeCalls;
+
   private final PlayerQuotas quotas;
   private final CallMetrics metrics;
   private final CallStatistics statistics = new CallStatistics();
@@ -62,8 +68,10 @@ public final class ObjectApi {
       EventLoop loop,
       LongSupplier clockMillis,
       Forwarder forwarder,
+      BiConsumer<Call, Consumer<ObjectReply>> typeCalls,
       PlayerQuotas quotas,
       CallMetrics metrics) {
+    this.typeCalls = typeCalls;
     this.loop = loop;
     this.clockMillis = clockMillis;
     this.forwarder = forwarder;
@@ -327,6 +335,8 @@ public final class ObjectApi {
   private void forwardCall(boolean isLongPoll, Call call, Consumer<ObjectReply> replyConsumer) {
     if (isLongPoll) {
       new LongPoll(loop, forwarder, call, replyConsumer).start();
+    } else if (TypeCalls.isTypeCall(call)) {
+      typeCalls.accept(call, replyConsumer);
     } else {
       forwarder.submitCall(call, replyConsumer);
     }

@@ -30,6 +30,7 @@ public final class WorldView {
   private final @Nullable Canary canary;
   private final Map<String, TypeManifest> baseTypes;
   private final Set<String> reversedTypes;
+  private final ReleaseManifest baseManifest;
 
   /** {@code manifest} belongs to the release that {@code settings} names. */
   public WorldView(WorldSettings settings, ReleaseManifest manifest) {
@@ -39,6 +40,7 @@ public final class WorldView {
   /** Applies {@code baseManifest} to the objects outside the canary of {@code release}. */
   public WorldView(WorldSettings settings, Release release, ReleaseManifest baseManifest) {
     this.settings = settings;
+    this.baseManifest = baseManifest;
     canary = release.canary();
     reversedTypes = Set.copyOf(release.reversals().keySet());
     types = indexTypes(release.manifest());
@@ -67,6 +69,15 @@ public final class WorldView {
   private @Nullable TypeManifest findType(String objectId) {
     return (selectRelease(objectId) == settings.activeRelease() ? types : baseTypes)
         .get(ObjectIds.getType(objectId));
+  }
+
+  int getActiveRelease() {
+    return settings.activeRelease();
+  }
+
+  /** Returns what the objects outside a canary run. */
+  ReleaseManifest getBaseManifest() {
+    return baseManifest;
   }
 
   public long getVersion() {

@@ -35,7 +35,8 @@ class SessionQuotaTest {
         new WorldView(
             new WorldSettings(1, 1, false, List.of()), new ReleaseManifest(List.of(type))));
     PlayerQuotas quotas = new PlayerQuotas(1);
-    ObjectApi api = new ObjectApi(loop, loop::getTimeMillis, forwarder, quotas, null);
+    ObjectApi api =
+        new ObjectApi(loop, loop::getTimeMillis, forwarder, forwarder::submitCall, quotas, null);
     Principal player = new Principal(Role.PLAYER, "player/ann", Long.MAX_VALUE, "key");
     quotas.chargeRequest(player.subject(), 1 << 20, loop.getNanoTime());
 

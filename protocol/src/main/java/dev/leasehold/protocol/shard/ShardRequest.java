@@ -363,9 +363,12 @@ public sealed interface ShardRequest {
   /**
    * Asks any shard to merge the {@link ScanIndex} pages of all. Answered with {@link
    * ShardResponse.IndexPage}, or with {@link ShardResponse.IndexBuilding} after a wait.
+   *
+   * @param release unless 0, a shard with a later one answers {@link ShardResponse.NewerSettings},
+   *     because the name may now mean another index
    */
   @Tag(405)
-  record Find(IndexQuery query) implements ShardRequest {}
+  record Find(IndexQuery query, int release) implements ShardRequest {}
 
   /** As {@link Find}, for the shard's own objects and without a wait. */
   @Tag(406)

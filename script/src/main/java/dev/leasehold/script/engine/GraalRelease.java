@@ -182,6 +182,8 @@ final class GraalRelease implements LoadedRelease {
           });
     }
     ContainerFunctions.define(viewFactory, natives, () -> getCurrentStep().continuation.views);
+    ContainerFunctions.defineRank(
+        realm, natives, rank -> getCurrentStep().hostAccess.observeNumber(_ -> rank.getAsLong()));
     RuntimeFunctions.define(
         realm,
         natives,

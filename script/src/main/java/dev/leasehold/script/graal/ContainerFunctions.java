@@ -10,7 +10,9 @@ import dev.leasehold.script.state.SortedMapNode;
 import dev.leasehold.script.state.StateTree;
 import java.util.Base64;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 
 /**
  * The Java parts of {@code SortedMap} and {@code ByteArray}. The rest is in {@code leasehold.js}.
@@ -85,6 +87,22 @@ public final class ContainerFunctions {
                 getMap(arguments),
                 getViews(arguments),
                 Values.requireOptions(arguments.get(0))));
+  }
+
+  /** {@code observer} returns the given number, or in a replay the one that it has logged. */
+  public static void defineRank(
+      Realm realm, JSObject natives, ToLongFunction<LongSupplier> observer) {
+    realm.defineFunction(
+        natives,
+        "getRank",
+        arguments -> {
+          SortedMapNode map = getMap(arguments);
+          String key = getKey(arguments);
+          boolean reverse =
+              JSRuntime.toBoolean(
+                  Values.getProperty(Values.requireOptions(arguments.get(1)), REVERSE));
+          return Values.fromLong(observer.applyAsLong(() -> map.getRank(key, reverse)));
+        });
   }
 
   private static Object readRange(Realm realm, SortedMapNode map, ViewTable views, Object options) {

@@ -33,6 +33,8 @@ public final class SortedMapNode extends Node {
   /** The number of entries that a {@link PartialState} lacks. */
   int omittedCount;
 
+  private @Nullable RankIndex ranks;
+
   public int size() {
     recordAccess();
     return getPositionCount();
@@ -83,6 +85,7 @@ public final class SortedMapNode extends Node {
   void clearEntries() {
     entries.clear();
     omittedCount = 0;
+    ranks = null;
     cache = null;
   }
 
@@ -104,12 +107,32 @@ public final class SortedMapNode extends Node {
   }
 
   private void storeEntry(String key, @Nullable Object value) {
+    int previousSize = entries.size();
     if (value == null) {
       entries.remove(key);
     } else {
       entries.put(key, value);
     }
     updateCache(key, value);
+    updateRanks(key, previousSize);
+  }
+
+  private void updateRanks(String key, int previousSize) {
+    if (ranks != null && entries.size() != previousSize) {
+      ranks.adjustCount(key, entries.size() - previousSize);
+    }
+  }
+
+  /**
+   * Counts the keys below {@code key}, or with {@code reverse} above it. No entry is recorded as
+   * read, so a replay must not call it.
+   */
+  public int getRank(String key, boolean reverse) {
+    if (ranks == null) {
+      ranks = new RankIndex(entries);
+    }
+    int count = ranks.countKeysBelow(key);
+    return reverse ? entries.size() - count - (entries.containsKey(key) ? 1 : 0) : count;
   }
 
   private void updateCache(String key, @Nullable Object value) {
@@ -204,9 +227,11 @@ public final class SortedMapNode extends Node {
     }
 
     private void encodeEntry(DeltaEncoder encoder, String key, @Nullable Object original) {
+      int previousSize = entries.size();
       Object value =
           entries.computeIfPresent(
               key, (_, written) -> encoder.importEntry(SortedMapNode.this, key, 0, written));
+      updateRanks(key, previousSize);
       updateCache(key, value);
       if (Objects.equals(value, original)) {
         return;

@@ -198,6 +198,7 @@ defineClass(SortedMap, natives.sortedMapPrototype, {
   has: natives.has,
   delete: natives.delete,
   range: natives.range,
+  getRank: natives.getRank,
   clear() {
     for (const [key] of this.range()) this.delete(key);
   },

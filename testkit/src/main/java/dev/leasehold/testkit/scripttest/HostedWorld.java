@@ -193,17 +193,15 @@ final class HostedWorld implements AutoCloseable {
     return WorldClock.repeatUntilTrue(
             () -> {
               CompletableFuture<ObjectReply> attempt = new CompletableFuture<>();
-              gateway
-                  .getForwarder()
-                  .submitCall(
-                      Call.createInvocation(
-                          invoke.isPlayer() ? Role.PLAYER : Role.SERVICE,
-                          invoke.objectId(),
-                          invoke.method(),
-                          arguments,
-                          key,
-                          (int) (deadlineMillis - clock.getTimeMillis())),
-                      attempt::complete);
+              gateway.submitCall(
+                  Call.createInvocation(
+                      invoke.isPlayer() ? Role.PLAYER : Role.SERVICE,
+                      invoke.objectId(),
+                      invoke.method(),
+                      arguments,
+                      key,
+                      (int) (deadlineMillis - clock.getTimeMillis())),
+                  attempt::complete);
               return attempt.thenCompose(
                   reply -> {
                     lastReply.set(reply);

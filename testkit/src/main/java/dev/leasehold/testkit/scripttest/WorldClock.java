@@ -2,6 +2,7 @@ package dev.leasehold.testkit.scripttest;
 
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.protocol.ErrorCode;
+import dev.leasehold.protocol.index.BulkSend;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.ObjectHeader;
 import dev.leasehold.protocol.shard.ShardRequest;
@@ -65,12 +66,36 @@ final class WorldClock {
 
   CompletableFuture<?> waitUntilIdle(long timeoutMillis) {
     return waitUntil(
-        "no message, handler or exchange is open",
+        "no message, handler, exchange or bulk send is open",
         timeoutMillis,
         () ->
-            gateway
-                .queryShard(0, new ShardRequest.GetStatus(), ShardResponse.Status.class)
-                .thenApply(ShardResponse.Status::isIdle));
+            checkIdle()
+                .thenCompose(
+                    wasIdle ->
+                        hasBulkSend()
+                            .thenCompose(
+                                hasSend ->
+                                    checkIdle()
+                                        .thenApply(isIdle -> wasIdle && !hasSend && isIdle))));
+  }
+
+  private CompletableFuture<Boolean> checkIdle() {
+    return gateway
+        .queryShard(0, new ShardRequest.GetStatus(), ShardResponse.Status.class)
+        .thenApply(ShardResponse.Status::isIdle);
+  }
+
+  /** A job has no open work between its ticks. */
+  private CompletableFuture<Boolean> hasBulkSend() {
+    var request =
+        new ShardRequest.ListObjects(
+            ShardRequest.ObjectFilter.ACTIVE, BulkSend.getJobId(""), "", Integer.MAX_VALUE);
+    return gateway
+        .queryShard(0, request, ShardResponse.ObjectPage.class)
+        .thenApply(
+            page ->
+                listHeaders(page).stream()
+                    .anyMatch(header -> (header.flags() & ObjectFlags.TICKING) != 0));
   }
 
   CompletableFuture<Boolean> waitUntil(

@@ -1,11 +1,15 @@
 package dev.leasehold.testkit.simulation;
 
+import dev.leasehold.gateway.forwarding.Call;
 import dev.leasehold.gateway.forwarding.Forwarder;
+import dev.leasehold.gateway.forwarding.TypeCalls;
 import dev.leasehold.protocol.control.NodeRole;
+import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.EventLoop;
 import dev.leasehold.worker.lease.GatewayLinks;
 import dev.leasehold.worker.lease.LeaseRenewer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** One incarnation of a gateway, or the gateway of a worker: its lease renewer and forwarder. */
@@ -14,6 +18,7 @@ class SimulatedApiNode {
   final LeaseRenewer renewer;
   final GatewayLinks links;
   final Forwarder forwarder;
+  private final TypeCalls typeCalls;
   private final ClusterRouter forwarderRouter;
 
   SimulatedApiNode(
@@ -30,10 +35,19 @@ class SimulatedApiNode {
     forwarder = new Forwarder(process, links, network);
     forwarderRouter = routerFactory.apply(process);
     links.addRouter(forwarderRouter);
+    typeCalls = new TypeCalls(forwarder, forwarderRouter);
   }
 
   final void startGateway() {
     renewer.start();
     forwarderRouter.start(forwarder::joinCluster);
+  }
+
+  void submitCall(Call call, Consumer<ObjectReply> replyConsumer) {
+    if (TypeCalls.isTypeCall(call)) {
+      typeCalls.submitCall(call, replyConsumer);
+    } else {
+      forwarder.submitCall(call, replyConsumer);
+    }
   }
 }

@@ -609,7 +609,7 @@ public final class SimulatedCluster {
 
   private static CompletableFuture<ObjectReply> submit(SimulatedApiNode gateway, Call call) {
     CompletableFuture<ObjectReply> reply = new CompletableFuture<>();
-    gateway.forwarder.submitCall(call, reply::complete);
+    gateway.submitCall(call, reply::complete);
     return reply;
   }
 

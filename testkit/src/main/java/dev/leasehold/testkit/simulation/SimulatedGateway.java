@@ -1,10 +1,13 @@
 package dev.leasehold.testkit.simulation;
 
 import dev.leasehold.gateway.ApiException;
+import dev.leasehold.gateway.forwarding.Call;
 import dev.leasehold.gateway.forwarding.Forwarder;
+import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * A client's access to a {@link SimulatedCluster} whose workers do not fail. No method advances
@@ -16,6 +19,11 @@ public final class SimulatedGateway {
 
   public SimulatedGateway(SimulatedCluster cluster) {
     this.cluster = cluster;
+  }
+
+  /** Passes exactly one reply to {@code replyConsumer}, as the API does. */
+  public void submitCall(Call call, Consumer<ObjectReply> replyConsumer) {
+    cluster.workers.values().iterator().next().submitCall(call, replyConsumer);
   }
 
   public Forwarder getForwarder() {

@@ -112,7 +112,13 @@ final class GatewayTarget implements FuzzTarget, EventLoop {
     Forwarder forwarder = createForwarder();
     EmbeddedChannel channel = new EmbeddedChannel(false, false);
     ObjectApi api =
-        new ObjectApi(this, this::getTimeMillis, forwarder, new PlayerQuotas(1), metrics);
+        new ObjectApi(
+            this,
+            this::getTimeMillis,
+            forwarder,
+            forwarder::submitCall,
+            new PlayerQuotas(1),
+            metrics);
     HttpServer.configurePipeline(
         channel,
         new ClientConnections(this, 1, 1 << 24),

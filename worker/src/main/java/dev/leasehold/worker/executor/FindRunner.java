@@ -136,7 +136,9 @@ final class FindRunner {
         openCount++;
         router
             .sendShardRequest(
-                registration.getShardId(), new ShardRequest.Find(find.query()), REQUEST_TIMEOUT)
+                registration.getShardId(),
+                new ShardRequest.Find(find.query(), /* release= */ 0),
+                REQUEST_TIMEOUT)
             .whenComplete((response, _) -> acceptResponse(find, response));
       }
     }

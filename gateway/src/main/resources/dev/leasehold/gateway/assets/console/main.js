@@ -1,6 +1,7 @@
 import { showCalls, showTrace } from "./call-pages.js";
 import { openObjectList, showObjects, showOverview, showScripts } from "./cluster-pages.js";
 import { addSubmitListener, findElement } from "./dom.js";
+import { showFind } from "./find-page.js";
 import { showObject } from "./object-page.js";
 import { Page } from "./page.js";
 
@@ -14,6 +15,7 @@ const PAGES = {
   trace: showTrace,
   objects: showObjects,
   object: showObject,
+  find: showFind,
 };
 
 /** @type {Page | undefined} */

@@ -106,6 +106,9 @@ final class RequestHandler {
               read.objectIds(),
               callback,
               keys -> ObjectLister.readObjects(images, state.objects, keys, callback));
+      case ShardRequest.Find find
+          when find.release() != 0 && find.release() < state.getSettings().activeRelease() ->
+          callback.accept(new ShardResponse.NewerSettings(state.getSettings()));
       case ShardRequest.Find find -> indexes.findEntries(find.query(), callback);
       case ShardRequest.ScanIndex scan -> indexes.scanEntries(scan.query(), callback);
       case ShardRequest.ContinueLog read -> images.continueLog(read, callback);
