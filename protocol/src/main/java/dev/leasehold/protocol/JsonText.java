@@ -23,6 +23,10 @@ public final class JsonText {
     if (text.indexOf(0xFFFD) >= 0) {
       text = UTF_8.newDecoder().decode(ByteBuffer.wrap(json)).toString();
     }
+    // Searching without the patterns is many times faster.
+    if (!text.contains("\\u")) {
+      return text;
+    }
     return ESCAPE
         .matcher(text)
         .replaceAll(
@@ -34,9 +38,21 @@ public final class JsonText {
 
   /** Reverses {@link #decodeJson}. */
   public static byte[] encodeJson(String text) {
+    if (!containsSurrogate(text)) {
+      return text.getBytes(UTF_8);
+    }
     return UNPAIRED_SURROGATE
         .matcher(text)
         .replaceAll(match -> "\\\\u%04X".formatted((int) match.group().charAt(0)))
         .getBytes(UTF_8);
+  }
+
+  private static boolean containsSurrogate(String text) {
+    for (int index = 0; index < text.length(); index++) {
+      if (Character.isSurrogate(text.charAt(index))) {
+        return true;
+      }
+    }
+    return false;
   }
 }
