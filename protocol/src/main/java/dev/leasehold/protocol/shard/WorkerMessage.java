@@ -2,6 +2,7 @@ package dev.leasehold.protocol.shard;
 
 import dev.leasehold.protocol.codec.Added;
 import dev.leasehold.protocol.codec.Tag;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +38,16 @@ public sealed interface WorkerMessage extends Message {
    */
   long COPY_RETENTION_NANOS = 5_000_000_000L;
 
-  record Lease(String objectId, long epoch) {}
+  record Lease(String objectId, long epoch) {
+    /** Returns the 64 bits that stand for a lease in an {@link Attach}. */
+    public static long computeHash(String objectId, long epoch) {
+      long hash = HashCommon.murmurHash3(epoch);
+      for (int index = 0; index < objectId.length(); index++) {
+        hash = HashCommon.mix(hash + objectId.charAt(index));
+      }
+      return hash;
+    }
+  }
 
   /** {@code logStartVersion} is a {@link LogPosition#startVersion}. */
   record GrantedObject(ObjectHeader header, long logLength, long logStartVersion) {
@@ -79,10 +89,12 @@ public sealed interface WorkerMessage extends Message {
    *
    * @param registrationId 0 requests a new registration, whose batch numbers start at 1
    * @param lastBatchNumber the highest batch number sealed under this registration
-   * @param leases the current activations, without those whose release is in a sealed batch
+   * @param leaseHashes the {@link Lease#computeHash} of each activation, without those whose
+   *     release is in a sealed batch
    */
   @Tag(10)
-  record Attach(long registrationId, String workerName, long lastBatchNumber, List<Lease> leases)
+  record Attach(
+      long registrationId, String workerName, long lastBatchNumber, List<Long> leaseHashes)
       implements WorkerMessage {}
 
   /**
@@ -199,6 +211,10 @@ public sealed interface WorkerMessage extends Message {
   /** Leader to executor: discard the activation if it has this epoch. */
   @Tag(19)
   record Revoked(Lease lease) implements WorkerMessage {}
+
+  /** Leader to executor: discard these activations of the {@link Attach}. */
+  @Tag(345)
+  record RevokedHashes(List<Long> leaseHashes) implements WorkerMessage {}
 
   /**
    * Executor to leader: {@code records} is a concatenation of encoded {@link TurnRecord}s. Seal a

@@ -20,6 +20,7 @@ import dev.leasehold.store.replication.ReplicaContext;
 import dev.leasehold.store.replication.SnapshotCopyPacer;
 import dev.leasehold.store.storage.DiskSpace;
 import dev.leasehold.transport.Connection;
+import dev.leasehold.transport.EventLoop;
 import dev.leasehold.transport.machine.StallMeter;
 import dev.leasehold.transport.netty.NettyEventLoop;
 import dev.leasehold.transport.netty.NettyNetwork;
@@ -45,6 +46,9 @@ import org.slf4j.LoggerFactory;
 public final class NodeCoordinator implements PeerTransport.Handler {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeCoordinator.class);
   private static final long MAINTENANCE_INTERVAL_NANOS = 100_000_000L;
+
+  /** Lets the other voters see the end of the same process, or they would refuse the candidate. */
+  private static final long DISCONNECTION_DELAY_NANOS = 2_000_000;
 
   private final StoreNodeConfig config;
   private final DataDirectory directory;
@@ -75,6 +79,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
   private final StallMeter stallMeter = StallMeter.startMeter();
   private final LeaderStability leaderStability = new LeaderStability();
   private Reachability reachability = Reachability.NONE;
+  private EventLoop.Cancellable electionCheck = () -> {};
   private volatile List<StoreMember> placedMembers = List.of();
   private List<String> announcedAddresses = List.of();
 
@@ -363,6 +368,16 @@ public final class NodeCoordinator implements PeerTransport.Handler {
     }
   }
 
+  @Override
+  public void onPeerDisconnected() {
+    scheduleElectionCheck(DISCONNECTION_DELAY_NANOS);
+  }
+
+  private void scheduleElectionCheck(long delayNanos) {
+    electionCheck.cancel();
+    electionCheck = loop.schedule(delayNanos, this::checkElections);
+  }
+
   private void checkElections() {
     if (isStopped) {
       return;
@@ -373,7 +388,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
         replica.checkElection();
       }
     }
-    loop.schedule(Replica.CHECK_INTERVAL_NANOS, this::checkElections);
+    scheduleElectionCheck(Replica.CHECK_INTERVAL_NANOS);
   }
 
   private Reachability measureReachability() {

@@ -72,6 +72,9 @@ public final class PeerTransport {
      */
     boolean isLatestIncarnation(NodeStatus status);
 
+    /** Follows each change of {@link #isConnected} to false. */
+    default void onPeerDisconnected() {}
+
     /** Handles a request. {@code responder} is callable from any thread. */
     void handleRequest(int groupId, Message request, Consumer<Message> responder);
   }
@@ -354,7 +357,9 @@ public final class PeerTransport {
       openConnections.remove(this);
       acceptedConnections.remove(this);
       outboundConnections.values().remove(this);
-      statuses.values().removeIf(received -> received.source().equals(this));
+      if (statuses.values().removeIf(received -> received.source().equals(this))) {
+        handler.onPeerDisconnected();
+      }
       failRequests(_ -> true, RaftError.EHOSTDOWN);
     }
 

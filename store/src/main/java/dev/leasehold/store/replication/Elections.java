@@ -256,6 +256,7 @@ final class Elections {
 
   private Message handlePreVoteRequest(String candidateName, RequestVoteRequest request) {
     monitor.recordStepDown(candidateName);
+    monitor.checkConnection();
     if (!isLeaderless()) {
       return HAS_LEADER;
     }

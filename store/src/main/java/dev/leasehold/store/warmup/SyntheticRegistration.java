@@ -58,7 +58,7 @@ final class SyntheticRegistration implements FrameSource {
     if (newLink != null) {
       newLink.send(
           new WorkerMessage.Attach(
-              registrationId, workerName, lastBatchNumber, turns.listLeases()));
+              registrationId, workerName, lastBatchNumber, turns.listLeaseHashes()));
       uncommitted.forEach(batch -> newLink.send(batch.toResent()));
     }
   }
@@ -88,6 +88,7 @@ final class SyntheticRegistration implements FrameSource {
                   prepare.logs().stream().map(LogPosition::objectId).toList(), List.of()));
       case WorkerMessage.Release release -> release.leases().forEach(turns::releaseLease);
       case WorkerMessage.Revoked revoked -> turns.discardActivation(revoked.lease());
+      case WorkerMessage.RevokedHashes revoked -> turns.discardActivations(revoked.leaseHashes());
       case WorkerMessage.Expired _ -> {
         turns = new SyntheticTurns(world);
         uncommitted.clear();

@@ -46,14 +46,24 @@ final class SyntheticTurns {
       version = header.version();
       tickNumber = header.tickNumber();
     }
+
+    long computeLeaseHash() {
+      return Lease.computeHash(lease.objectId(), lease.epoch());
+    }
   }
 
   SyntheticTurns(SyntheticWorld world) {
     this.world = world;
   }
 
-  List<Lease> listLeases() {
-    return activations.values().stream().map(activation -> activation.lease).toList();
+  List<Long> listLeaseHashes() {
+    return activations.values().stream().map(Activation::computeLeaseHash).toList();
+  }
+
+  void discardActivations(List<Long> leaseHashes) {
+    activations
+        .values()
+        .removeIf(activation -> leaseHashes.contains(activation.computeLeaseHash()));
   }
 
   void addActivation(ObjectHeader header) {

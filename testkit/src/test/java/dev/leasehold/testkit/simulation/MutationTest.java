@@ -695,7 +695,7 @@ class MutationTest {
           followsMessagesInTheLeadersBacklog # messages before the last # MessageOrder # notice.hasBacklog() # false
           followsMessagesInTheLeadersBacklog # local messages after the backlog # BacklogNotices # sendNotice(handle, false); # ''
           awaitsACommitAfterAGrant # first local messages # ActivationTable # MessageOrder.awaitRedelivery(activation); # ''
-          awaitsACommitOnANewLink # first local messages # ShardRegistration # activations.forEach(MessageOrder::awaitRedelivery); # ''
+          awaitsACommitOnANewLink # first local messages # ShardRegistration # redeliveredBatchNumber = getOpenBatchNumber(); # ''
           runsCalleeOnTheActiveRelease # releases # LocalDelivery # target.isBoundTo(releases.getActiveNumber()) # true
           logsMessagesDirectlyAfterAFailover # local messages in recovery # LocalDelivery # (sender.getRecoveryFlags() | target.getRecoveryFlags()) # 0
           replaysHandlerThatReadAFailureWithAnUnpairedSurrogate # replayed handler # Turn # message.toDelivered() # message

@@ -12,7 +12,8 @@ import dev.leasehold.protocol.shard.ObjectHeader;
 import dev.leasehold.protocol.shard.TurnInput;
 import dev.leasehold.protocol.shard.UnloggedOutput;
 import dev.leasehold.protocol.shard.WorkerMessage;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -41,6 +42,10 @@ final class ActivationTable {
   private final InputQueues inputQueues = new InputQueues();
   private final ObjectMap<Activation> activations =
       new ObjectMap<>(activation -> activation.epoch + (activation.mailbox.hasHeldInput() ? 1 : 0));
+
+  /** Lets a new link claim all leases without visiting their activations. */
+  private final Long2ObjectOpenHashMap<Activation> activationsByLeaseHash =
+      new Long2ObjectOpenHashMap<>();
 
   /** Those of the current frame, so that each mailbox is scanned once. */
   private final Map<Activation, Set<Long>> withdrawnIds = new LinkedHashMap<>();
@@ -92,11 +97,12 @@ final class ActivationTable {
     activations.values().forEach(action);
   }
 
-  List<WorkerMessage.Lease> listLeases() {
-    List<WorkerMessage.Lease> leases = new ArrayList<>(activations.size());
-    forEach(
-        activation -> leases.add(new WorkerMessage.Lease(activation.objectId, activation.epoch)));
-    return leases;
+  List<Long> listLeaseHashes() {
+    return new LongArrayList(activationsByLeaseHash.keySet());
+  }
+
+  private static long computeLeaseHash(Activation activation) {
+    return WorkerMessage.Lease.computeHash(activation.objectId, activation.epoch);
   }
 
   void acceptDeliveries(List<Delivery> deliveries) {
@@ -115,9 +121,14 @@ final class ActivationTable {
   void discardDeliveries() {
     logs.discardUngranted();
     refusingActivations.clear();
-    forEach(activation -> activation.mailbox.clear(admission::countRemoved));
-    forEach(UnloggedQueries::abandonQueries);
-    forEach(ObjectWatches::removeAllWatches);
+    Consumer<Input> countRemoved = admission::countRemoved;
+    forEach(
+        activation -> {
+          activation.mailbox.clear(countRemoved);
+          activation.hasBacklog = false;
+          UnloggedQueries.abandonQueries(activation);
+          ObjectWatches.removeAllWatches(activation);
+        });
   }
 
   /** Returns the number of loaded activations that tick. */
@@ -138,6 +149,7 @@ final class ActivationTable {
     Activation activation =
         new Activation(registration, header, new Mailbox(inputQueues), clock.getNanoTime());
     activations.put(activation.objectId, activation);
+    activationsByLeaseHash.put(computeLeaseHash(activation), activation);
     MessageOrder.awaitRedelivery(activation);
     admission.applyTypeThrottle(activation);
     releases.activateRelease(header.release());
@@ -162,6 +174,7 @@ final class ActivationTable {
     ObjectWatches.removeAllWatches(activation);
     activation.discard();
     activations.remove(activation.objectId);
+    activationsByLeaseHash.remove(computeLeaseHash(activation), activation);
     activation.mailbox.clear(admission::countRemoved);
     crashLoops.abandonProbe(activation);
     memory.setSize(activation, 0);
@@ -215,6 +228,13 @@ final class ActivationTable {
     if (activation != null && activation.epoch == lease.epoch()) {
       metrics.revokedLeases.increment();
       discardActivation(activation);
+    }
+  }
+
+  void revokeLease(long leaseHash) {
+    Activation activation = activationsByLeaseHash.get(leaseHash);
+    if (activation != null) {
+      revokeLease(new WorkerMessage.Lease(activation.objectId, activation.epoch));
     }
   }
 

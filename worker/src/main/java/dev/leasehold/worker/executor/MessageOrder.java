@@ -28,12 +28,11 @@ final class MessageOrder {
   }
 
   /**
-   * Call this for a grant, and for each activation on a new link. The object's waiting messages
-   * precede the acknowledgement of any batch that is sealed from now on.
+   * Call this for a grant. The object's waiting messages precede the acknowledgement of any batch
+   * that is sealed from now on.
    */
   static void awaitRedelivery(Activation target) {
     target.deliveredBatchNumber = target.registration.getOpenBatchNumber();
-    target.hasBacklog = false;
   }
 
   static void applyNotice(Activation target, Delivery.BacklogNotice notice) {
@@ -45,7 +44,9 @@ final class MessageOrder {
       Activation sender, Activation target, ObjectMessage message, long minBatchNumber) {
     return target.mailbox.wouldRunNext(message)
         && target.registration.isCommitted(
-            Math.max(minBatchNumber, getRequiredBatchNumber(sender, target)));
+            Math.max(
+                Math.max(minBatchNumber, target.registration.getRedeliveredBatchNumber()),
+                getRequiredBatchNumber(sender, target)));
   }
 
   /**
