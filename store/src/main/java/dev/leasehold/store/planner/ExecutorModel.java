@@ -50,6 +50,9 @@ final class ExecutorModel {
   private final double pressurePerByte;
   private double costlyLoad;
 
+  /** The part of any level of load that it may reach. The rest is kept for a failover. */
+  double levelShare = 1;
+
   ExecutorModel(
       int index, ExecutorState state, Heap heap, Means means, double typicalLoadPerObject) {
     this.index = index;
@@ -80,7 +83,7 @@ final class ExecutorModel {
    */
   double countRoom(double level, double ordinaryLoad) {
     return Math.min(
-        countSteps(level - costlyLoad - ordinaryLoad, loadSlope),
+        countSteps(level * levelShare - costlyLoad - ordinaryLoad, loadSlope),
         countSteps(level - getMemoryPressure(), memorySlope));
   }
 

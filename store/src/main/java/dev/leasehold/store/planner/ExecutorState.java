@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param limitBytes the size from which its worker's objects may not grow, or 0 if unknown
  * @param trend from the previous {@link PlacementPlan}
  * @param mayFill false while it must not get back the objects that it has shed
+ * @param standbyLoad the load of the hottest object of which it is the reserved successor, or 0
  */
 public record ExecutorState(
     long id,
@@ -29,7 +30,7 @@ public record ExecutorState(
     long limitBytes,
     List<CostlyObject> costlyObjects,
     Trend trend,
-    boolean mayFill) {
+    boolean mayFill, double standbyLoad) {
 
   /**
    * An estimate with its lower bound, as shares of the executor's time.

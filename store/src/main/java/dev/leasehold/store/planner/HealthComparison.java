@@ -31,11 +31,22 @@ public final class HealthComparison {
 
   private static final long MIN_CHANGE_INTERVAL_NANOS = 1_000_000_000L;
   private static final long MIN_PROBATION_NANOS = 10_000_000_000L;
+  /**
+   * A moderate delay often ends with the load, so a worker without objects shows nothing. Each
+   * return and evacuation moves all its objects, which costs more than its absence.
+   */
+  private static final long MIN_MODERATE_PROBATION_NANOS = 150_000_000_000L;
+
   private static final int AVERAGED_COUNT = 8;
 
   /** The round trips of one worker. */
   public static final class Health {
     private final Backoff probation = new Backoff(MIN_PROBATION_NANOS);
+    private final Backoff moderateProbation = new Backoff(MIN_MODERATE_PROBATION_NANOS);
+
+    /** Whether the latest late round trip was only moderately late. */
+    private boolean isModerate;
+
     private long meanNanos;
     private long scoreNanos;
     private boolean isSlow;
@@ -60,7 +71,11 @@ public final class HealthComparison {
 
     /** Returns whether an earlier slowness no longer matters. */
     public boolean isForgotten(long nowNanos) {
-      return probation.isForgotten(nowNanos);
+      return probation.isForgotten(nowNanos) && moderateProbation.isForgotten(nowNanos);
+    }
+
+    private boolean isOnProbation(long nowNanos) {
+      return probation.isWaiting(nowNanos) || moderateProbation.isWaiting(nowNanos);
     }
   }
 
@@ -95,6 +110,9 @@ public final class HealthComparison {
     } else {
       stepNanos = (long) (MODERATE_RATE * intervalNanos);
     }
+    if (excessNanos > 0) {
+      health.isModerate = stallPermille < SEVERE_STALL_PERMILLE && excessNanos < SEVERE_EXCESS_NANOS;
+    }
     health.scoreNanos = Math.clamp(health.scoreNanos + stepNanos, 0, SLOW_SCORE_NANOS * 5 / 4);
     health.meanNanos +=
         (roundTripNanos - health.meanNanos) / (health.meanNanos == 0 ? 1 : AVERAGED_COUNT);
@@ -109,7 +127,7 @@ public final class HealthComparison {
     for (Health health : workers) {
       if (health.isSlow && health.isLate()) {
         health.probation.beginPeriod(nowNanos);
-      } else if (health.scoreNanos == 0 && !health.probation.isWaiting(nowNanos)) {
+      } else if (health.scoreNanos == 0 && !health.isOnProbation(nowNanos)) {
         health.isSlow = false;
       }
     }
@@ -142,7 +160,7 @@ public final class HealthComparison {
         .ifPresent(
             health -> {
               health.isSlow = true;
-              health.probation.beginPeriod(nowNanos);
+              (health.isModerate ? health.moderateProbation : health.probation).beginPeriod(nowNanos);
               nextChangeNanos = nowNanos + MIN_CHANGE_INTERVAL_NANOS;
             });
   }

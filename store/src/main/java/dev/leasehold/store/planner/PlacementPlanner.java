@@ -61,6 +61,15 @@ public final class PlacementPlanner {
   /** Keeps the leaders of different shards from choosing the same destination. */
   private static final double MAX_TIE_BREAK = 0.03;
 
+  /** After a failover, a hot object has a backlog, and a script that is not compiled yet. */
+  private static final double FAILOVER_LOAD_FACTOR = 1.6;
+
+  /** The successor keeps a fifth of its objects, so that the runtime's code stays compiled. */
+  private static final double MAX_RESERVE = 0.8;
+
+  /** The share of all executors that is kept free for the failovers of hot objects, at most. */
+  private static final double MAX_TOTAL_RESERVE = 0.06;
+
   private static final int BISECTION_COUNT = 24;
 
   /** The limits for every executor. */
@@ -118,6 +127,26 @@ public final class PlacementPlanner {
               means,
               typicalLoad));
     }
+    reserveRoomForFailovers();
+  }
+
+  /** Lowers the level of each executor that could not run its standby's object beside its own. */
+  private void reserveRoomForFailovers() {
+    double meanLoad =
+        Math.max(
+            MIN_PRESSURE,
+            models.stream().mapToDouble(model -> model.state.load().mean()).average().orElse(0));
+    ToDoubleFunction<ExecutorModel> getReserve =
+        model ->
+            model.state.standbyLoad() == 0
+                ? 0
+                : Math.clamp(
+                    1 - (1 - FAILOVER_LOAD_FACTOR * model.state.standbyLoad()) / meanLoad,
+                    0,
+                    MAX_RESERVE);
+    double budget = MAX_TOTAL_RESERVE * models.size();
+    double scale = budget / Math.max(budget, models.stream().mapToDouble(getReserve).sum());
+    models.forEach(model -> model.levelShare = 1 - scale * getReserve.applyAsDouble(model));
   }
 
   /**
@@ -278,8 +307,9 @@ public final class PlacementPlanner {
    * gets those that others must shed.
    */
   private double computeMinCount(ExecutorModel model, Level level, double tolerance) {
+    // The few objects of a hot object's successor give a poor estimate of their load.
     return new Level(level.pressure(), meanCount)
-        .scale(1 - tolerance)
+        .scale((1 - tolerance) * (1 + model.levelShare) / 2)
         .computeCapacity(model, model.getHighLoad());
   }
 

@@ -20,6 +20,7 @@ final class ModelCluster {
     final Backoff fillBackoff = new Backoff(60 * ROUND_NANOS);
     int objectCount;
     double speed = 1;
+    double standbyLoad;
     long limitBytes = 1L << 40;
     Trend trend = Trend.STEADY;
 
@@ -95,7 +96,7 @@ final class ModelCluster {
         executor.limitBytes,
         costly,
         executor.trend,
-        !executor.fillBackoff.isWaiting(round * ROUND_NANOS));
+        !executor.fillBackoff.isWaiting(round * ROUND_NANOS), executor.standbyLoad);
   }
 
   private Backoff getRest(String objectId) {

@@ -96,6 +96,28 @@ class PlacementPlannerTest {
         .matches(executor -> executor.speed == 1 && executor.objectCount == 0);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "20, 0.6, 0.6, 0.1, 0.25",
+    "20, 0.75, 0.4, 0.25, 0.5",
+    "20, 0.6, 0.2, 0.55, 0.7",
+    "20, 0.1, 0.5, 0.08, 0.13",
+    "3, 0.4, 0.6, 0.45, 0.6"
+  })
+  void keepsRoomOnTheSuccessorOfAHotObjectIfOthersCanTakeItsLoad(
+      int executorCount, double load, double hotLoad, double minDemand, double maxDemand) {
+    cluster.addExecutors(executorCount, 15_000);
+    cluster.loadPerObject = load / 15_000;
+    cluster.noise = _ -> random.nextDouble(0.9, 1.1);
+    cluster.executors.getFirst().hotLoads.put("auction/main", hotLoad);
+    cluster.executors.get(1).standbyLoad = hotLoad;
+
+    cluster.runForSeconds(30);
+
+    assertThat(cluster.getDemand(cluster.executors.get(1))).isBetween(minDemand, maxDemand);
+    assertThat(cluster.runForSeconds(300)).isZero();
+  }
+
   @Test
   void relievesASaturatedExecutorWithinSeconds() {
     cluster.addExecutors(20, 15_000);

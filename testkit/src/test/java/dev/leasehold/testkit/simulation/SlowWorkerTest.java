@@ -42,6 +42,19 @@ class SlowWorkerTest extends PlacementTestBase {
     assertThat(countExpiries()).isZero();
   }
 
+  @Test
+  void keepsObjectsFromAWorkerThatIsModeratelySlowOnlyUnderLoad() {
+    cluster.network.setExtraLatency(SLOW_WORKER, () -> 30 * MILLISECOND);
+    runForSeconds(25);
+    assertThat(countObjects(SLOW_WORKER)).isZero();
+    cluster.network.setExtraLatency(SLOW_WORKER, () -> 0);
+
+    assertThat(countMoves(() -> runForSeconds(120))).isZero();
+
+    runForSeconds(60);
+    assertThat(countObjects(SLOW_WORKER)).isPositive();
+  }
+
   /** A fix replaces the first assertion of the test above, but must still ignore steal time. */
   @Test
   @ExpectedToFail(

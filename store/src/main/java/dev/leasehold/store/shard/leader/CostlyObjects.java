@@ -88,6 +88,18 @@ final class CostlyObjects {
     return entry == null ? 0 : entry.cost.getLoad();
   }
 
+  /** Lists the objects with at least {@code minLoad} that stay with their owner. */
+  List<StoredObject> listOwnedAbove(double minLoad) {
+    return entries.keySet().stream()
+        .filter(
+            object ->
+                getLoad(object) >= minLoad
+                    && !object.isEvicted()
+                    && object.getOwner() != null
+                    && !handoffs.isMoving(object))
+        .toList();
+  }
+
   /** Counts {@code object} for {@code destination} from now on, and lets it rest there. */
   void recordMove(StoredObject object, WorkerSession destination) {
     Entry entry = entries.get(object);

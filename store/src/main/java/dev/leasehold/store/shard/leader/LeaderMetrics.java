@@ -131,7 +131,7 @@ final class LeaderMetrics {
     addGauge(
         "leasehold.shard.slow.workers",
         "Workers that get no objects because they are slow",
-        _ -> health.countSlowWorkers());
+        _ -> health.getSlowWorkerCount());
   }
 
   private void addTimer(String name, String description, Tags timerTags, DurationSum durations) {

@@ -1,5 +1,6 @@
 package dev.leasehold.store.shard.leader;
 
+import java.util.HashMap;
 import dev.leasehold.protocol.shard.WorkerMessage;
 import dev.leasehold.store.planner.CostTracker;
 import dev.leasehold.store.planner.ExecutorState;
@@ -22,6 +23,9 @@ final class PlanningRounds {
 
   /** More objects without an owner mean a restart, which comes before optional moves. */
   private static final int MAX_UNOWNED_COUNT = 1_000;
+
+  /** Any executor has room for an object with less load. */
+  private static final double MIN_RESERVED_LOAD = 0.15;
 
   private final LeaderTerm term;
   private final ShardState state;
@@ -132,6 +136,13 @@ final class PlanningRounds {
     long nowNanos = term.loop.getNanoTime();
     double meanCount = objectCount / Math.max(1.0, sessions.size());
     Map<WorkerSession, List<ExecutorState.CostlyObject>> costlyObjects = costly.listBySession();
+    Map<WorkerSession, Double> standbyLoads = new HashMap<>();
+    for (StoredObject object : costly.listOwnedAbove(MIN_RESERVED_LOAD)) {
+      WorkerSession successor = destinations.reserveSuccessor(object);
+      if (successor != null) {
+        standbyLoads.merge(successor, costly.getLoad(object), Math::max);
+      }
+    }
     List<ExecutorState> executors = new ArrayList<>(sessions.size());
     for (WorkerSession session : sessions) {
       List<ExecutorState.CostlyObject> objects = costlyObjects.getOrDefault(session, List.of());
@@ -150,7 +161,7 @@ final class PlanningRounds {
               session.limitBytes,
               objects,
               session.allowance.trend(),
-              !session.fillBackoff.isWaiting(nowNanos)));
+              !session.fillBackoff.isWaiting(nowNanos), standbyLoads.getOrDefault(session, 0.0)));
     }
     return executors;
   }

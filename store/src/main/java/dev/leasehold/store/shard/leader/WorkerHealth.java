@@ -103,6 +103,7 @@ final class WorkerHealth {
   private final Map<String, Worker> workers = new LinkedHashMap<>();
   private final Map<ClientLink, Worker> workersByLink = new LinkedHashMap<>();
   private int roundCount;
+  private volatile long slowWorkerCount;
 
   WorkerHealth(
       LeaderTerm term, AttachedSessions attached, Destinations destinations, MoveRequests moves) {
@@ -141,10 +142,9 @@ final class WorkerHealth {
     };
   }
 
-  long countSlowWorkers() {
-    return workers.values().stream()
-        .filter(worker -> worker.wasSlow && !worker.sessions.isEmpty())
-        .count();
+  /** Callable from any thread. */
+  long getSlowWorkerCount() {
+    return slowWorkerCount;
   }
 
   private void continueBurst(Worker worker, long roundTripNanos) {
@@ -212,6 +212,10 @@ final class WorkerHealth {
         nowNanos,
         health -> isDispensable(requireNonNull(compared.get(health))));
     compared.values().forEach(worker -> applyHealth(worker, nowNanos));
+    slowWorkerCount =
+        workers.values().stream()
+            .filter(worker -> worker.wasSlow && !worker.sessions.isEmpty())
+            .count();
   }
 
   private void sendProbe(Worker worker) {
