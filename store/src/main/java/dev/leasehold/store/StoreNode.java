@@ -308,7 +308,8 @@ public final class StoreNode implements AutoCloseable {
             resources.getPeerLoop(),
             appliedRecordCount::sum,
             () -> directory.getShardMap().getShardCount(),
-            registryFactory)
+            registryFactory,
+            coordinator::setCold)
         .startWhenBusy();
   }
 

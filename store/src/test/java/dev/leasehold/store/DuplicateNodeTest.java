@@ -298,7 +298,8 @@ class DuplicateNodeTest {
           HIGHEST_NUMBER,
           List.of(),
           ShardCatalog.createInitial(ShardMap.createUniform(1, true)),
-          0);
+          0,
+          false);
     }
 
     @Override

@@ -90,6 +90,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
   private volatile boolean knowsItsReplicas;
   private volatile boolean isStopped;
   private volatile boolean isReady;
+  private volatile boolean isCold;
 
   public NodeCoordinator(
       StoreNodeConfig config,
@@ -222,6 +223,11 @@ public final class NodeCoordinator implements PeerTransport.Handler {
     return incarnations.isSuperseded();
   }
 
+  /** See {@link NodeStatus#isCold}. Thread-safe. */
+  public void setCold(boolean isNodeCold) {
+    isCold = isNodeCold;
+  }
+
   /** Makes the node hand over its leaderships and accept no more. Thread-safe. */
   public void startDraining() {
     reconciler.startDraining();
@@ -262,7 +268,8 @@ public final class NodeCoordinator implements PeerTransport.Handler {
         directory.getDirectoryId(),
         transport.listRoundTrips(),
         groups.getAppliedCatalog(),
-        stallMeter.getStallPermille());
+        stallMeter.getStallPermille(),
+        isCold);
   }
 
   @Override

@@ -29,6 +29,7 @@ public sealed interface PeerMessage {
    * @param directoryId see {@link ReplicaId}; final once {@code hasJoined} is true
    * @param catalog the one that the sender has saved, to which its {@code replicas} belong
    * @param stallPermille the share of recent time in which the sender waited for a processor
+   * @param isCold whether the sender is under load, and has yet to compile the leader's code
    */
   @Tag(0)
   record NodeStatus(
@@ -50,7 +51,8 @@ public sealed interface PeerMessage {
       long directoryId,
       List<RoundTrip> roundTrips,
       ShardCatalog catalog,
-      int stallPermille)
+      int stallPermille,
+      boolean isCold)
       implements PeerMessage {
     /** Creates a status of a node's first incarnation that says nothing about the disk. */
     public NodeStatus(
@@ -84,7 +86,8 @@ public sealed interface PeerMessage {
           0,
           List.of(),
           ShardCatalog.createInitial(shardMap),
-          0);
+          0,
+          false);
     }
 
     public ReplicaId getReplicaId() {

@@ -30,7 +30,8 @@ public record ExecutorState(
     long limitBytes,
     List<CostlyObject> costlyObjects,
     Trend trend,
-    boolean mayFill, double standbyLoad) {
+    boolean mayFill,
+    double standbyLoad) {
 
   /**
    * An estimate with its lower bound, as shares of the executor's time.

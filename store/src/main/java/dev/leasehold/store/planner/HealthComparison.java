@@ -31,6 +31,7 @@ public final class HealthComparison {
 
   private static final long MIN_CHANGE_INTERVAL_NANOS = 1_000_000_000L;
   private static final long MIN_PROBATION_NANOS = 10_000_000_000L;
+
   /**
    * A moderate delay often ends with the load, so a worker without objects shows nothing. Each
    * return and evacuation moves all its objects, which costs more than its absence.
@@ -111,7 +112,8 @@ public final class HealthComparison {
       stepNanos = (long) (MODERATE_RATE * intervalNanos);
     }
     if (excessNanos > 0) {
-      health.isModerate = stallPermille < SEVERE_STALL_PERMILLE && excessNanos < SEVERE_EXCESS_NANOS;
+      health.isModerate =
+          stallPermille < SEVERE_STALL_PERMILLE && excessNanos < SEVERE_EXCESS_NANOS;
     }
     health.scoreNanos = Math.clamp(health.scoreNanos + stepNanos, 0, SLOW_SCORE_NANOS * 5 / 4);
     health.meanNanos +=
@@ -160,7 +162,8 @@ public final class HealthComparison {
         .ifPresent(
             health -> {
               health.isSlow = true;
-              (health.isModerate ? health.moderateProbation : health.probation).beginPeriod(nowNanos);
+              (health.isModerate ? health.moderateProbation : health.probation)
+                  .beginPeriod(nowNanos);
               nextChangeNanos = nowNanos + MIN_CHANGE_INTERVAL_NANOS;
             });
   }

@@ -4,6 +4,7 @@ import dev.leasehold.transport.EventLoop;
 import dev.leasehold.transport.netty.NettyEventLoop;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -38,16 +39,20 @@ public final class LeaderWarmUp {
   private final LongSupplier recordCounter;
   private final IntSupplier shardCounter;
   private final Supplier<MeterRegistry> registryFactory;
+  private final Consumer<Boolean> coldListener;
 
   /**
    * @param recordCounter returns the number of records that the node has applied
    * @param registryFactory returns an unused registry of the same class as the node's
+   * @param coldListener learns whether the node is busy, and the warm-up has yet to end
    */
   public LeaderWarmUp(
       EventLoop timerLoop,
       LongSupplier recordCounter,
       IntSupplier shardCounter,
-      Supplier<MeterRegistry> registryFactory) {
+      Supplier<MeterRegistry> registryFactory,
+      Consumer<Boolean> coldListener) {
+    this.coldListener = coldListener;
     this.timerLoop = timerLoop;
     this.recordCounter = recordCounter;
     this.shardCounter = shardCounter;
@@ -64,6 +69,7 @@ public final class LeaderWarmUp {
     long count = recordCounter.getAsLong();
     if (busySeconds < MIN_BUSY_SECONDS) {
       boolean isBusy = count - previousCount >= MIN_RECORDS_PER_SECOND;
+      coldListener.accept(isBusy);
       timerLoop.schedule(1_000_000_000L, () -> checkLoad(count, isBusy ? busySeconds + 1 : 0));
       return;
     }
@@ -72,6 +78,7 @@ public final class LeaderWarmUp {
         runCluster(Math.min(2, shardCounter.getAsInt()), STEP_COUNT, registryFactory)
             .whenCompleteAsync(
                 (_, error) -> {
+                  coldListener.accept(false);
                   if (error == null) {
                     LOGGER.info("The leader's code is warmed up");
                   } else {

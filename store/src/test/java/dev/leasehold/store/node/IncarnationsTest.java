@@ -38,7 +38,8 @@ class IncarnationsTest {
             0,
             List.of(),
             ShardCatalog.createInitial(ShardMap.createUniform(1, true)),
-            0),
+            0,
+            false),
         nowNanos);
     incarnations.claimName(
         nowNanos,

@@ -162,6 +162,19 @@ class LeaderPolicyTest {
     assertThat(createPolicy(nodes).chooseTransfer(nodes.getFirst(), nodes.subList(1, 3))).isNull();
   }
 
+  @Test
+  void electsAColdNodeLastAndDoesNotBalanceTowardIt() {
+    NodeStatus leader = createTimedNode("c", 3, "0 0 0");
+    NodeStatus cold = createTimedNode("a-cold", 0, "0 0 0");
+    NodeStatus warm = createTimedNode("b", 0, "0 0 0");
+    LeaderPolicy policy = createPolicy(List.of(leader, cold, warm));
+
+    assertThat(policy.rankNodes()).containsExactly("b", "c", "a-cold");
+    assertThat(policy.chooseTransfer(leader, List.of(cold))).isNull();
+    assertThat(policy.chooseTransfer(leader, List.of(cold, warm)))
+        .isEqualTo(new LeaderPolicy.Transfer("b", LeaderPolicy.Reason.BALANCE));
+  }
+
   private static NodeStatus createTimedNode(
       String name, int ledShardCount, String roundTripMillis) {
     return createTimedNode(name, ledShardCount, roundTripMillis, "0 0 0", 0);
@@ -204,7 +217,8 @@ class LeaderPolicyTest {
         0,
         roundTrips,
         ShardCatalog.createInitial(ShardMap.createUniform(1, true)),
-        stallPermille);
+        stallPermille,
+        /* isCold= */ name.endsWith("cold"));
   }
 
   @Test

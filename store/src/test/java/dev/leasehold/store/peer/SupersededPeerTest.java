@@ -48,7 +48,8 @@ class SupersededPeerTest {
               0,
               List.of(),
               ShardCatalog.createInitial(ShardMap.createUniform(1, true)),
-              0);
+              0,
+              false);
     }
 
     @Override

@@ -96,7 +96,8 @@ final class ModelCluster {
         executor.limitBytes,
         costly,
         executor.trend,
-        !executor.fillBackoff.isWaiting(round * ROUND_NANOS), executor.standbyLoad);
+        !executor.fillBackoff.isWaiting(round * ROUND_NANOS),
+        executor.standbyLoad);
   }
 
   private Backoff getRest(String objectId) {

@@ -1,6 +1,5 @@
 package dev.leasehold.store.shard.leader;
 
-import java.util.HashMap;
 import dev.leasehold.protocol.shard.WorkerMessage;
 import dev.leasehold.store.planner.CostTracker;
 import dev.leasehold.store.planner.ExecutorState;
@@ -10,6 +9,7 @@ import dev.leasehold.store.shard.state.Registration;
 import dev.leasehold.store.shard.state.ShardState;
 import dev.leasehold.store.shard.state.StoredObject;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -161,7 +161,8 @@ final class PlanningRounds {
               session.limitBytes,
               objects,
               session.allowance.trend(),
-              !session.fillBackoff.isWaiting(nowNanos), standbyLoads.getOrDefault(session, 0.0)));
+              !session.fillBackoff.isWaiting(nowNanos),
+              standbyLoads.getOrDefault(session, 0.0)));
     }
     return executors;
   }
