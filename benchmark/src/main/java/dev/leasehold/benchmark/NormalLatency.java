@@ -6,8 +6,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Finds when latency was normal again, from the p99 of each {@link #INTERVAL}. */
-final class NormalLatency {
-  static final Duration INTERVAL = Duration.ofMillis(500);
+public final class NormalLatency {
+  public static final Duration INTERVAL = Duration.ofMillis(500);
 
   private static final double NORMAL_LATENCY_FACTOR = 2;
 
@@ -21,14 +21,15 @@ final class NormalLatency {
   /**
    * Returns the highest p99 that counts as normal: twice that of the worst steady-state interval.
    */
-  static double computeNormalMillis(List<LatencySummary> steadyStateIntervals) {
+  public static double computeNormalMillis(List<LatencySummary> steadyStateIntervals) {
     double steadyStateMillis =
         steadyStateIntervals.stream().mapToDouble(LatencySummary::p99Millis).max().orElse(0);
     return Math.min(MAX_NORMAL_MILLIS, NORMAL_LATENCY_FACTOR * steadyStateMillis);
   }
 
   /** Returns the time after which all intervals were normal, or null if the last one was not. */
-  static @Nullable Double findSecondsToNormal(List<LatencySummary> intervals, double normalMillis) {
+  public static @Nullable Double findSecondsToNormal(
+      List<LatencySummary> intervals, double normalMillis) {
     int count = intervals.size();
     while (count > 0 && intervals.get(count - 1).p99Millis() <= normalMillis) {
       count--;

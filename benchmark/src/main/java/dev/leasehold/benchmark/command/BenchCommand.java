@@ -44,6 +44,7 @@ import picocli.CommandLine.Option;
       CounterBenchCommand.class,
       TransactionBenchCommand.class,
       ViewBenchCommand.class,
+      OverloadBenchCommand.class,
       ZoneBenchCommand.class,
       FeatureBenchCommand.class,
       PlotCommand.class,
