@@ -13,7 +13,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Commands and ticks share an executor that has too little time for both. */
 class TimeShareTest extends ScriptedClusterTestBase {
@@ -238,7 +237,6 @@ class TimeShareTest extends ScriptedClusterTestBase {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/0.4.0/execution.md", withExceptions = AssertionError.class)
   void twentyfoldOverloadByChainsOfAnotherExecutorFailsNoOtherMethod() {
     assertThat(runRemoteChains(Duration.ofMillis(2), 3_000))
         .map(this::awaitOutcome)

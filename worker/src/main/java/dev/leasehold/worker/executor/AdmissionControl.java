@@ -2,6 +2,7 @@ package dev.leasehold.worker.executor;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.leasehold.protocol.release.RuntimeTypes;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ObjectRequest;
@@ -13,14 +14,17 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rejects clients' calls under overload. Messages between objects are never rejected, but {@link
- * LateChains} stops their roots.
+ * The flow control of an executor's thread, on the time that inputs wait in their mailboxes.
  *
- * <p>A burst may queue for up to {@link ExecutorLimits#maxQueueDelayMillis}. Once an object's
- * {@link OverloadDetector} reports overload, the limit drops to 0.4 s until rejections stop. If a
- * call waits that long for an object that has not run meanwhile, the whole executor is the
- * bottleneck, and the lower limit applies to all its objects. A function that uses less than half
- * of an equal share of the time does not cause the overload, and its calls run however late.
+ * <ol>
+ *   <li>From {@link #REPORTED_DELAY_NANOS}, the input's function is reported to the gateways.
+ *   <li>A burst may queue for up to {@link ExecutorLimits#maxQueueDelayMillis}. Then an {@link
+ *       OverloadDetector} reports overload: of one object, or of the executor if an input has
+ *       waited for an object that has not run meanwhile.
+ *   <li>Under overload, a client's call that has waited {@link #OVERLOAD_DELAY_NANOS} is rejected.
+ *       Messages between objects never are, but {@link LateChains} stops their roots. Only {@link
+ *       LateFunctions#isCauseOfQueue the functions that cause the queue} are affected.
+ * </ol>
  */
 final class AdmissionControl {
   /** Leaves half of a leader's delivery window to messages. */
@@ -29,7 +33,10 @@ final class AdmissionControl {
   /** The approximate heap use of a queued call beyond its payload. */
   private static final int CALL_OVERHEAD_BYTES = 384;
 
-  /** Under overload, a call that has waited longer is rejected. */
+  /** A pause or the ticks can also make messages late, so their chains must use this much time. */
+  private static final double MIN_CHAIN_LOAD = 0.5;
+
+  private static final long REPORTED_DELAY_NANOS = 100_000_000;
   private static final long OVERLOAD_DELAY_NANOS = 400_000_000;
 
   private final TurnClock clock;
@@ -37,24 +44,15 @@ final class AdmissionControl {
   private final long maxDelayNanos;
   private final OverloadDetector executorOverload;
   private final LateChains lateChains;
-  private final QueuedFunctions queuedFunctions;
+  private final LateFunctions lateFunctions;
 
   private final Map<ChainRoot, RootThrottle> throttledRoots = new HashMap<>();
 
-  /** The functions whose calls were late during the current overload, by their type root. */
-  private final Map<ChainRoot, LateFunction> lateFunctions = new HashMap<>();
-
-  /** {@code descendantCost} has the turns of other objects in the chains of {@code function}. */
-  private record LateFunction(MethodBinding function, CostCounter descendantCost) {
-    long getRecentNanos(long uptimeMillis) {
-      return function.cost.getRecentNanos(uptimeMillis)
-          + descendantCost.getRecentNanos(uptimeMillis);
-    }
-  }
-
-  private long lastOverloadNanos;
   private long queuedClientBytes;
   private int queuedInputCount;
+
+  /** The queued calls and sends that descend from commands. */
+  private int queuedChainMessageCount;
 
   /** Stops a method or type until {@code endNanos}. */
   private record RootThrottle(
@@ -65,8 +63,8 @@ final class AdmissionControl {
     metrics = context.metrics();
     maxDelayNanos = context.limits().maxQueueDelayMillis() * TurnClock.NANOS_PER_MILLI;
     executorOverload = new OverloadDetector(maxDelayNanos, clock.getNanoTime());
-    lateChains = new LateChains(clock, maxDelayNanos);
-    queuedFunctions = new QueuedFunctions(clock);
+    lateChains = new LateChains(clock);
+    lateFunctions = new LateFunctions(clock);
   }
 
   int getQueuedInputCount() {
@@ -93,7 +91,12 @@ final class AdmissionControl {
       queuedClientBytes += call.payloadBytes() + CALL_OVERHEAD_BYTES;
     }
     queuedInputCount++;
-    lateChains.adjustQueuedCount(beginsCommandWork(input) ? 1 : 0);
+    if (beginsCommandWork(input)) {
+      queuedChainMessageCount++;
+      if (!lateFunctions.isEmpty()) {
+        stopRootIfBacklogged(activation, (Input.FromObject) input);
+      }
+    }
     return true;
   }
 
@@ -139,7 +142,7 @@ final class AdmissionControl {
   /** Counts an admitted input that has left its mailbox. */
   void countRemoved(Input input) {
     queuedInputCount--;
-    lateChains.adjustQueuedCount(beginsCommandWork(input) ? -1 : 0);
+    queuedChainMessageCount -= beginsCommandWork(input) ? 1 : 0;
     if (input instanceof Input.FromClient call) {
       queuedClientBytes -= call.payloadBytes() + CALL_OVERHEAD_BYTES;
     }
@@ -151,45 +154,101 @@ final class AdmissionControl {
    */
   boolean rejectIfLate(Activation activation, Input input) {
     long delayNanos = getDelayNanos(activation, input);
-    queuedFunctions.recordDelay(activation, input, delayNanos);
-    if (input instanceof Input.FromObject message) {
-      stopRootIfLate(activation, message, delayNanos);
-    }
-    return input instanceof Input.FromClient call && rejectCallIfLate(activation, call, delayNanos);
-  }
-
-  private boolean rejectCallIfLate(Activation activation, Input.FromClient call, long delayNanos) {
-    long nowNanos = clock.getNanoTime();
-    if (delayNanos <= OVERLOAD_DELAY_NANOS
-        || !(call.request() instanceof ObjectRequest.Invoke invoke)) {
+    // The store holds back the inputs beyond an object's window, so they wait longer than measured.
+    if (delayNanos <= REPORTED_DELAY_NANOS && !activation.hasBacklog) {
       return false;
     }
+    switch (input) {
+      case Input.FromClient call -> {
+        return handleLateCall(activation, call, delayNanos);
+      }
+      case Input.FromObject message -> handleLateMessage(activation, message, delayNanos);
+      case Input.FromQuery _ ->
+          lateFunctions.addLateInput(activation.registration, ChainRoot.QUERIES, null);
+    }
+    return false;
+  }
+
+  private boolean handleLateCall(Activation activation, Input.FromClient call, long delayNanos) {
+    String functionName =
+        switch (call.request()) {
+          case ObjectRequest.Invoke invoke -> invoke.method();
+          case ObjectRequest.InvokeForGateway invoke -> invoke.function();
+          default -> null;
+        };
+    if (functionName == null) {
+      return false;
+    }
+    TypeBinding type = activation.getType();
+    MethodBinding function = type == null ? null : type.findMethodOrQuery(functionName);
+    ChainRoot typeRoot =
+        new ChainRoot(activation.objectId, ChainRoot.hashMethod(functionName)).toTypeRoot();
+    lateFunctions.addLateInput(activation.registration, typeRoot, function);
+    if (delayNanos <= OVERLOAD_DELAY_NANOS || !(call.request() instanceof ObjectRequest.Invoke)) {
+      return false;
+    }
+    long nowNanos = clock.getNanoTime();
     OverloadDetector overload = activation.getOrCreateOverloadDetector(maxDelayNanos, nowNanos);
     overload.recordDelay(delayNanos, nowNanos);
     long executorDelayNanos = Math.min(delayNanos, nowNanos - activation.getLastUseNanos());
     if (executorDelayNanos > OVERLOAD_DELAY_NANOS) {
       executorOverload.recordDelay(executorDelayNanos, nowNanos);
     }
-    // The first operand starts to measure the function's chains before the overload begins.
     boolean isRejected =
-        hasUsedTimeShare(activation, invoke.method())
-            && (overload.isOverloaded(nowNanos) || executorOverload.isOverloaded(nowNanos));
+        (overload.isOverloaded(nowNanos) || executorOverload.isOverloaded(nowNanos))
+            && (function == null || lateFunctions.isCauseOfQueue(typeRoot));
     if (isRejected) {
       rejectCall(activation, call);
     }
     return isRejected;
   }
 
-  private void stopRootIfLate(Activation activation, Input.FromObject input, long delayNanos) {
+  private void handleLateMessage(Activation activation, Input.FromObject input, long delayNanos) {
+    ChainRoot root = input.root();
+    if (root == null || !ChainRoot.isCommand(root)) {
+      return;
+    }
+    lateFunctions.addLateInput(activation.registration, root.toTypeRoot(), null);
     if (delayNanos > OVERLOAD_DELAY_NANOS && beginsCommandWork(input)) {
-      if (findThrottle(requireNonNull(input.root())) != null) {
-        lateChains.continueOverload();
-      }
-      lateChains.recordDelay(
-          activation.registration,
-          requireNonNull(input.root()),
-          ((ObjectMessage.Request) input.message()).chain(),
-          delayNanos);
+      // The receiver of a stopped root's message may have moved here with its backlog, and its
+      // previous executor will soon release that root.
+      long backlogNanos = findThrottle(root) != null ? Long.MAX_VALUE : estimateBacklogNanos();
+      executorOverload.recordDelay(Math.max(delayNanos, backlogNanos), clock.getNanoTime());
+      lateChains.addRoot(root);
+      stopRootIfOverloaded(activation, input, delayNanos);
+    }
+  }
+
+  /**
+   * Judges an arriving message by the wait ahead of it. By the time that it has waited, a load of
+   * several times the capacity has queued several times as much.
+   */
+  private void stopRootIfBacklogged(Activation activation, Input.FromObject input) {
+    long backlogNanos = estimateBacklogNanos();
+    if (backlogNanos > OVERLOAD_DELAY_NANOS
+        && ((ObjectMessage.Request) input.message()).chain().hopCount()
+            < ChainBudget.DEEP_HOP_COUNT) {
+      executorOverload.recordDelay(backlogNanos, clock.getNanoTime());
+      ChainRoot root = requireNonNull(input.root());
+      lateChains.addRoot(root);
+      lateChains.chargeRoot(root, backlogNanos / queuedChainMessageCount);
+      stopRootIfOverloaded(activation, input, backlogNanos);
+    }
+  }
+
+  private long estimateBacklogNanos() {
+    return queuedChainMessageCount * lateFunctions.computeMeanTurnNanos();
+  }
+
+  private void stopRootIfOverloaded(
+      Activation activation, Input.FromObject input, long delayNanos) {
+    ChainRoot root = requireNonNull(input.root());
+    if (executorOverload.isOverloaded(clock.getNanoTime())
+        && !root.objectId().startsWith(RuntimeTypes.PREFIX)
+        && lateFunctions.computeChainLoad() >= MIN_CHAIN_LOAD
+        && lateFunctions.isCauseOfQueue(root.toTypeRoot())) {
+      Chain chain = ((ObjectMessage.Request) input.message()).chain();
+      lateChains.stopRoot(activation.registration, root, chain, delayNanos);
     }
   }
 
@@ -209,44 +268,10 @@ final class AdmissionControl {
 
   /** Counts a turn against the call of another object from which it descends. */
   void chargeRoot(ChainRoot root, long turnNanos) {
-    lateChains.chargeRoot(root, turnNanos);
-    clearExpiredFunctions();
-    LateFunction late = lateFunctions.isEmpty() ? null : lateFunctions.get(root.toTypeRoot());
-    if (late != null) {
-      late.descendantCost().addTurn(clock.getUptimeMillis(), turnNanos);
+    if (!lateFunctions.isEmpty()) {
+      lateFunctions.chargeChain(root.toTypeRoot(), turnNanos);
+      lateChains.chargeRoot(root, turnNanos);
     }
-  }
-
-  private void clearExpiredFunctions() {
-    if (!lateFunctions.isEmpty() && clock.getNanoTime() - lastOverloadNanos > maxDelayNanos) {
-      lateFunctions.clear();
-    }
-  }
-
-  private boolean hasUsedTimeShare(Activation activation, String functionName) {
-    TypeBinding type = activation.getType();
-    MethodBinding function = type == null ? null : type.findMethodOrQuery(functionName);
-    if (function == null) {
-      return true;
-    }
-    clearExpiredFunctions();
-    lastOverloadNanos = clock.getNanoTime();
-    LateFunction called =
-        lateFunctions.compute(
-            new ChainRoot(activation.objectId, ChainRoot.hashMethod(functionName)).toTypeRoot(),
-            (_, previous) ->
-                new LateFunction(
-                    function, previous == null ? new CostCounter() : previous.descendantCost()));
-    long totalNanos = 0;
-    for (LateFunction late : lateFunctions.values()) {
-      totalNanos += late.getRecentNanos(clock.getUptimeMillis());
-    }
-    long usedNanos = called.getRecentNanos(clock.getUptimeMillis());
-    // Chains from other executors count as one more function, if that lowers this one's share.
-    long remoteNanos = lateChains.getRecentNanos(lateFunctions.keySet());
-    return function.cost.getTurnCount() > 0
-        && 2L * lateFunctions.size() * usedNanos >= totalNanos
-        && 2L * (lateFunctions.size() + 1) * usedNanos >= totalNanos + remoteNanos;
   }
 
   /**
