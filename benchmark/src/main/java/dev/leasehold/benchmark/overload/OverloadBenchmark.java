@@ -1,6 +1,5 @@
 package dev.leasehold.benchmark.overload;
 
-import java.util.Collections;
 import dev.leasehold.benchmark.NormalLatency;
 import dev.leasehold.benchmark.access.ClusterApi;
 import dev.leasehold.benchmark.access.TargetCluster;
@@ -18,6 +17,7 @@ import dev.leasehold.transport.machine.Polling;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -149,7 +149,9 @@ public final class OverloadBenchmark {
       runPhase(generator, PROBE_LOAD_FACTOR * estimate, 1, STEP_DURATION.dividedBy(2));
       estimate =
           Math.max(
-              1, runPhase(generator, PROBE_LOAD_FACTOR * estimate, 1, PROBE_DURATION).computeGoodput());
+              1,
+              runPhase(generator, PROBE_LOAD_FACTOR * estimate, 1, PROBE_DURATION)
+                  .computeGoodput());
       goodputs.add(Math.round(estimate));
       generator.drainCommands();
     }

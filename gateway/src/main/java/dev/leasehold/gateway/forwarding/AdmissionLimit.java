@@ -76,7 +76,13 @@ final class AdmissionLimit {
     removeExpiredLimits(nowNanos);
     FunctionLoad load = call.getLoad();
     if (!limited.containsKey(load)) {
-      return true;
+      if (!load.hasSurge(nowNanos) || !queues.hasQueue(shardId, load.typeRoots, nowNanos)) {
+        return true;
+      }
+      limitFunction(load, nowNanos);
+    }
+    if (queues.hasQueue(shardId, load.typeRoots, nowNanos)) {
+      window.recordQueue(nowNanos);
     }
     int windowSize = window.getSize(callers.recordArrival(call.identity.key().caller()), nowNanos);
     if (limitedCallCount < windowSize) {

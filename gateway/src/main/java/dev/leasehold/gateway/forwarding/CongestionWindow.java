@@ -14,9 +14,6 @@ import dev.leasehold.gateway.forwarding.DelaySampler.Sample;
 final class CongestionWindow {
   private static final long TARGET_DELAY_NANOS = 200_000_000;
 
-  /** A burst that adds less delay than this, and then ends, has no refusal. */
-  private static final double INITIAL_DELAY_SECONDS = 2;
-
   /** For the calls of {@link SequentialCallers}. */
   private static final double SEQUENTIAL_DELAY_SECONDS = 1.5;
 
@@ -58,8 +55,7 @@ final class CongestionWindow {
 
   /** Adds the share of a function that has become overloaded. */
   void addFunction(FunctionLoad load) {
-    size +=
-        (load.getUsualLatencyNanos() / 1e9 + INITIAL_DELAY_SECONDS) * load.getRepliesPerSecond();
+    size += load.countBurstCalls();
     repliesPerSecond += load.getRepliesPerSecond();
   }
 
@@ -90,13 +86,15 @@ final class CongestionWindow {
     } else if (hasRefusedInInterval && (!isLate || nowNanos - reportExpiryNanos < 0)) {
       size *= GROWTH_FACTOR;
     }
-    double minSize = sample.countRepliesIn((long) (usualSeconds * 1e9) + TARGET_DELAY_NANOS);
-    size = Math.max(size, Math.max(MIN_SIZE, minSize));
+    double rate = sample.countRepliesIn(1_000_000_000);
     repliesPerSecond =
         Math.clamp(
-            isShardRefusing ? 0 : sample.countRepliesIn(1_000_000_000),
+            isShardRefusing ? 0 : rate,
             repliesPerSecond * (isShardRefusing ? REDUCTION_FACTOR : RATE_DECAY_FACTOR),
             repliesPerSecond * GROWTH_FACTOR + 1);
+    // Replies that arrive in a bunch show no capacity.
+    double minSize = Math.min(rate, repliesPerSecond) * (usualSeconds + TARGET_DELAY_NANOS / 1e9);
+    size = Math.max(size, Math.max(MIN_SIZE, minSize));
     hasRefusedInInterval = false;
     wasReportedInInterval = false;
   }

@@ -18,6 +18,10 @@ final class FunctionLoad {
   private static final int MIN_RUN_INTERVALS = 2;
   private static final int MIN_RUN_EXCESS_CALLS = 32;
   private static final double MIN_ARRIVALS_PER_REPLY = 1.1;
+  private static final double MIN_SURGE_ARRIVALS_PER_REPLY = 2;
+
+  /** A burst that adds less delay than this, and then ends, has no refusal. */
+  private static final double BURST_SECONDS = 2;
 
   /** The names under which executors report a queue of this function. */
   final List<ChainRoot> typeRoots;
@@ -28,6 +32,7 @@ final class FunctionLoad {
   private double meanRepliesPerSecond;
   private double latestRepliesPerSecond;
   private long intervalCount;
+  private long intervalStartNanos;
   private long usualLatencyNanos;
   private int intervalArrivalCount;
   private int runIntervalCount;
@@ -73,6 +78,25 @@ final class FunctionLoad {
   }
 
   /**
+   * Returns whether calls have piled up at a multiple of the reply rate, while the replies are late
+   * or have ceased. {@link #detectOverload} needs answers, which a surge can delay for seconds.
+   */
+  boolean hasSurge(long nowNanos) {
+    long elapsedNanos = nowNanos - intervalStartNanos;
+    return callCount > MIN_RUN_EXCESS_CALLS + countBurstCalls()
+        && intervalCount > 0
+        && (runIntervalCount > 0 || elapsedNanos > 2 * MIN_DELAY_NANOS)
+        && intervalArrivalCount
+            > MIN_RUN_EXCESS_CALLS
+                + MIN_SURGE_ARRIVALS_PER_REPLY * getRepliesPerSecond() * elapsedNanos / 1e9;
+  }
+
+  /** Returns how many calls may be unanswered when an overload begins. */
+  double countBurstCalls() {
+    return (usualLatencyNanos / 1e9 + BURST_SECONDS) * getRepliesPerSecond();
+  }
+
+  /**
    * Adds an answer. Returns whether an interval has just ended and shows overload.
    *
    * @param hasQueue whether the latency may include a queue, so that it is not the usual one
@@ -93,6 +117,7 @@ final class FunctionLoad {
     }
     int arrivalCount = intervalArrivalCount;
     intervalArrivalCount = 0;
+    intervalStartNanos = nowNanos;
     if (sample.delayNanos() <= usualLatencyNanos + MIN_DELAY_NANOS
         || arrivalCount <= MIN_ARRIVALS_PER_REPLY * sample.replyCount()) {
       runIntervalCount = 0;

@@ -82,6 +82,30 @@ class AdmissionLimitTest {
     assertThat(players.failureCount).isZero();
   }
 
+  /** Handlers that call many objects share the executors, so that none ends for seconds. */
+  @Test
+  void limitsASurgeBeforeAnyOfItsCallsIsAnswered() {
+    runPlayers(0.5, 2);
+    Arrays.fill(idleTimesNanos, loop.getNanoTime() + 3000 * MILLI);
+    for (int millis = 200; millis < 2000; millis += 100) {
+      loop.schedule(millis * MILLI, () -> reportQueue("echo"));
+    }
+    runPlayers(10, 2);
+    assertThat(forwardedCount).isLessThan(3 * CAPACITY);
+  }
+
+  @Test
+  void refusesNothingWhileLatencyRisesWithoutAQueue() {
+    baseLatencyNanos = 400 * MILLI;
+    runPlayers(0.5, 3);
+    players.scheduleArrival(loop.getNanoTime() + 20_000 * MILLI);
+    for (int step = 0; step < 200; step++) {
+      baseLatencyNanos = (step < 120 ? Math.min(3000, 400 + 50 * step) : 400) * MILLI;
+      loop.advanceMillis(100);
+    }
+    assertThat(players.failureCount).isZero();
+  }
+
   @Test
   void refusesNothingInBurstThatAddsOneSecondOfDelay() {
     runPlayers(0.5, 2);
@@ -264,7 +288,9 @@ class AdmissionLimitTest {
     int index = Integer.parseInt(request.objectId().substring("orc/".length())) % EXECUTOR_COUNT;
     long delayNanos = Math.max(0, idleTimesNanos[index] - loop.getNanoTime());
     if (delayNanos > 100 * MILLI) {
-      loop.schedule(delayNanos, () -> reportQueue(request));
+      // An executor reports a call that has waited, when it is about to run.
+      var invoke = (ObjectRequest.Invoke) ObjectRequest.CODEC.decode(request.payload());
+      loop.schedule(delayNanos, () -> reportQueue(invoke.method()));
     }
     Verdict verdict = delayNanos > maxQueueNanos ? Verdict.OVERLOADED : Verdict.REPLY;
     if (verdict == Verdict.REPLY) {
@@ -277,10 +303,8 @@ class AdmissionLimitTest {
         () -> forwarder.onMessage(0, new GatewayMessage.Results(responses, List.of())));
   }
 
-  /** An executor reports a call that has waited, when it is about to run. */
-  private void reportQueue(CallRequest request) {
-    var invoke = (ObjectRequest.Invoke) ObjectRequest.CODEC.decode(request.payload());
-    var function = new ChainRoot("orc/", ChainRoot.hashMethod(invoke.method()));
+  private void reportQueue(String method) {
+    var function = new ChainRoot("orc/", ChainRoot.hashMethod(method));
     forwarder.onMessage(0, new GatewayMessage.QueueReport(List.of(function), false));
   }
 

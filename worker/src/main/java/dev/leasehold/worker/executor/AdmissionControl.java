@@ -2,10 +2,10 @@ package dev.leasehold.worker.executor;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.leasehold.protocol.release.RuntimeTypes;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ObjectRequest;
+import dev.leasehold.protocol.release.RuntimeTypes;
 import dev.leasehold.protocol.shard.ChainRoot;
 import dev.leasehold.protocol.shard.WorkerMessage;
 import java.util.HashMap;
