@@ -63,7 +63,7 @@ public final class OverloadBenchmark {
   /** A probe saturates the cluster, and ends before its queue causes a refusal. */
   private static final double PROBE_LOAD_FACTOR = 1.4;
 
-  private static final int PROBE_COUNT = 3;
+  private static final int PROBE_COUNT = 5;
   private static final Duration PROBE_DURATION = Duration.ofSeconds(2);
 
   /** The load before and after an overload, as a fraction of the peak goodput. */

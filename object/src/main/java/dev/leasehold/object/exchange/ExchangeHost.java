@@ -25,6 +25,9 @@ public interface ExchangeHost {
   /** Returns whether the object was created and not destroyed. */
   boolean objectExists();
 
+  /** Reports that the current step has moved this item, which had rested for {@code restMillis}. */
+  default void reportOwnMove(long restMillis) {}
+
   boolean isDestroyed();
 
   /** Returns false while the object is quarantined. */

@@ -131,6 +131,11 @@ public final class AssetLedger implements LedgerView {
     recordChange(new AddMoveRecord(move), null);
   }
 
+  /** Returns 0 if this object has no record of a move. */
+  public long getLastMoveTimeMillis() {
+    return moveRecords == null ? 0 : moveRecords.lastEntry().getValue().timeMillis();
+  }
+
   /** Returns null unless this object is a destroyed item. Version 0.4.0 did not record it. */
   public @Nullable Destruction getDestruction() {
     return destruction;

@@ -31,6 +31,9 @@ final class ActivationDriver implements Scheduler.Tasks {
   /** The idle timeout of an ID without an object, which a stray message has activated. */
   private static final long ABSENT_IDLE_TIMEOUT_MILLIS = 1_000;
 
+  /** Covers a call from the item's new holder. See {@link ExchangeBridge#reportOwnMove}. */
+  private static final long MOVED_ITEM_IDLE_TIMEOUT_MILLIS = 500;
+
   /**
    * The idle timeout of queues and their segments, which {@link MemoryBudget} does not limit. It
    * exceeds the 2 s between a consumer's calls.
@@ -540,7 +543,8 @@ final class ActivationDriver implements Scheduler.Tasks {
       return TimerWheel.NEVER;
     }
     if (activation.hasOnlyBackgroundUse()) {
-      return 0;
+      boolean isItem = activation.getLog().getExchanges().getLedger().getHolder() != null;
+      timeoutMillis = isItem ? Math.min(timeoutMillis, MOVED_ITEM_IDLE_TIMEOUT_MILLIS) : 0;
     }
     long idleMillis =
         (clock.getNanoTime() - activation.getLastUseNanos()) / TurnClock.NANOS_PER_MILLI;

@@ -154,6 +154,9 @@ final class AdmissionControl {
    */
   boolean rejectIfLate(Activation activation, Input input) {
     long delayNanos = getDelayNanos(activation, input);
+    if (input instanceof Input.FromClient || input.isClientMessage()) {
+      activation.registration.catchUp.recordDelay(delayNanos, clock.getNanoTime());
+    }
     // The store holds back the inputs beyond an object's window, so they wait longer than measured.
     if (delayNanos <= REPORTED_DELAY_NANOS && !activation.hasBacklog) {
       return false;

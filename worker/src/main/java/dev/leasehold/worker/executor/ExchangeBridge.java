@@ -45,6 +45,14 @@ final class ExchangeBridge implements ExchangeHost {
     return turn.getActivation().exists();
   }
 
+  /** An item that only records a rare move would otherwise stay in memory for the idle timeout. */
+  @Override
+  public void reportOwnMove(long restMillis) {
+    if (restMillis > ExecutorLimits.DEFAULT.idleTimeoutMillis()) {
+      turn.getActivation().markBackgroundUse();
+    }
+  }
+
   @Override
   public boolean isDestroyed() {
     return turn.getActivation().isDestroyed();

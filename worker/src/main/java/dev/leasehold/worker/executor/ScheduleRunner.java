@@ -83,6 +83,11 @@ final class ScheduleRunner {
     } else if (timerDelayMillis < tickDelayMillis) {
       runTimer(activation, requireNonNull(findNextTimer(activation)));
     } else {
+      ShardRegistration registration = activation.registration;
+      registration.catchUp.countTick(
+          activation.getSchedule().getIntervalMillis(),
+          registration.getActivations().getTickingCount(),
+          clock.getNanoTime());
       runTick(activation);
     }
     return true;
