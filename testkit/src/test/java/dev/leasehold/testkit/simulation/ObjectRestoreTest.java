@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.function.LongSupplier;
+import dev.leasehold.protocol.CallIds;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.admin.archive.Archive;
 import dev.leasehold.admin.archive.ArchiveWriter;
@@ -410,9 +412,15 @@ class ObjectRestoreTest {
     callMethod(holders.getLast(), "trade", "{'destroys':true}");
 
     // A restore whose initiator is on shard 0 waits for the partition's end.
+    long nowMillis = getTimeMillis();
+    long seed =
+        LongStream.iterate(0, next -> next + 1)
+            .filter(next -> findInitiatorShardId(nowMillis, next) != 0)
+            .findFirst()
+            .orElseThrow();
     cluster.scheduler.schedule(Scheduler.SECOND, () -> cluster.network.unblock(partition));
     long startMicros = cluster.getTimeMicros();
-    restoreObjects(Set.of(), false, holders.getFirst());
+    restoreObjects(() -> nowMillis, seed, Set.of(), false, holders.getFirst());
     assertThat(cluster.getTimeMicros() - startMicros)
         .as("it precedes the moves")
         .isLessThan(1_000_000);
@@ -420,6 +428,11 @@ class ObjectRestoreTest {
     checkAuditAndLedger();
     assertThat(readCustody(item).getHolder()).isEqualTo(holders.getFirst());
     assertThat(readCustody(item).getMoveCount()).isEqualTo(3);
+  }
+
+  private static int findInitiatorShardId(long timeMillis, long seed) {
+    String callId = CallIds.createUuidV7(timeMillis, new SplittableRandom(seed));
+    return SHARD_MAP.getShardId(ObjectRequest.Restore.getInitiatorId(callId));
   }
 
   private static List<String> listObjectIds(int shardId, int count) {
@@ -456,13 +469,18 @@ class ObjectRestoreTest {
 
   private ObjectRestorer.Result restoreObjects(
       Set<String> giverIds, boolean isDryRun, String... objectIds) throws Exception {
+    return restoreObjects(this::getTimeMillis, cluster.random.nextLong(), giverIds, isDryRun, objectIds);
+  }
+
+  private ObjectRestorer.Result restoreObjects(
+      LongSupplier clockMillis, long seed, Set<String> giverIds, boolean isDryRun, String... objectIds) throws Exception {
     try (CutReader cut = new Archive(directory, Instant::toString).openLatestCut()) {
       return new ObjectRestorer(
               cut,
               liveObjects,
-              this::getTimeMillis,
+              clockMillis,
               millis -> cluster.runFor(Duration.ofMillis(millis)),
-              new SplittableRandom(cluster.random.nextLong()))
+              new SplittableRandom(seed))
           .restoreObjects(List.of(objectIds), giverIds, isDryRun);
     }
   }
