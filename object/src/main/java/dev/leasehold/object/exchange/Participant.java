@@ -179,7 +179,9 @@ final class Participant {
       ExchangeMessage.Settle covered =
           reservation != null ? settlement : omitUncoveredLegs(settlement);
       applyLegs(objectId, ledger, covered);
-      if (reservation == null && ledger.getHolder() != null && !selectOwnMove(covered).moves().isEmpty()) {
+      if (reservation == null
+          && ledger.getHolder() != null
+          && !selectOwnMove(covered).moves().isEmpty()) {
         host.reportOwnMove(settlement.timeMillis() - ledger.getLastMoveTimeMillis());
       }
       recordSettlement(

@@ -4,8 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.function.LongSupplier;
-import dev.leasehold.protocol.CallIds;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.admin.archive.Archive;
 import dev.leasehold.admin.archive.ArchiveWriter;
@@ -19,6 +17,7 @@ import dev.leasehold.object.audit.AssetAudit;
 import dev.leasehold.object.audit.AuditReport;
 import dev.leasehold.object.inventory.AssetLedger;
 import dev.leasehold.object.log.ObjectLog;
+import dev.leasehold.protocol.CallIds;
 import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ObjectRequest;
@@ -39,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
@@ -469,11 +469,17 @@ class ObjectRestoreTest {
 
   private ObjectRestorer.Result restoreObjects(
       Set<String> giverIds, boolean isDryRun, String... objectIds) throws Exception {
-    return restoreObjects(this::getTimeMillis, cluster.random.nextLong(), giverIds, isDryRun, objectIds);
+    return restoreObjects(
+        this::getTimeMillis, cluster.random.nextLong(), giverIds, isDryRun, objectIds);
   }
 
   private ObjectRestorer.Result restoreObjects(
-      LongSupplier clockMillis, long seed, Set<String> giverIds, boolean isDryRun, String... objectIds) throws Exception {
+      LongSupplier clockMillis,
+      long seed,
+      Set<String> giverIds,
+      boolean isDryRun,
+      String... objectIds)
+      throws Exception {
     try (CutReader cut = new Archive(directory, Instant::toString).openLatestCut()) {
       return new ObjectRestorer(
               cut,
