@@ -43,7 +43,7 @@ final class ZoneBenchCommand implements Callable<Integer> {
       paramLabel = "NAME",
       split = ",",
       description =
-          "Of steady, zone-commands, flood, slow-clients, move and kill. Default: all, or with --url, steady.")
+          "Of moves-only, steady, zone-commands, flood, slow-clients, move and kill. Default: all, or with --url, steady.")
   private List<String> phaseNames = List.of();
 
   @Option(

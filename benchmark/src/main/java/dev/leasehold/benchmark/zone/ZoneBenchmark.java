@@ -49,6 +49,8 @@ public final class ZoneBenchmark {
 
   /** What happens during a measurement, besides the players' moves. */
   public enum Phase {
+    /** There are no commands. */
+    MOVES_ONLY,
     /** Commands go to other objects than the zones. */
     STEADY,
     /** Commands go to the zones. */
@@ -235,7 +237,7 @@ public final class ZoneBenchmark {
         CompletableFuture.supplyAsync(
             () -> sendCommands(client, phase, options.duration()), Thread::startVirtualThread);
     switch (phase) {
-      case STEADY, ZONE_COMMANDS -> {}
+      case MOVES_ONLY, STEADY, ZONE_COMMANDS -> {}
       case SLOW_CLIENTS -> groups.forEach(group -> group.setSlowPlayersReading(false));
       case FLOOD -> {
         try (var _ = new SignalFlood(cluster, FIRST_ZONE)) {
@@ -289,6 +291,10 @@ public final class ZoneBenchmark {
   private LatencySummary sendCommands(LeaseholdClient client, Phase phase, Duration duration) {
     var latencies = new LatencySummary.Recorder();
     long endNanos = System.nanoTime() + duration.toNanos();
+    if (phase == Phase.MOVES_ONLY) {
+      Polling.sleepFor(duration);
+      return latencies.summarize();
+    }
     Parallel.forEachIndex(
         COMMAND_CONCURRENCY,
         COMMAND_CONCURRENCY,
@@ -298,7 +304,7 @@ public final class ZoneBenchmark {
               startNanos = System.nanoTime()) {
             RandomGenerator random = ThreadLocalRandom.current();
             switch (phase) {
-              case STEADY, KILL -> client.call("counter/" + random.nextInt(100), "increment", null);
+              case MOVES_ONLY, STEADY, KILL -> client.call("counter/" + random.nextInt(100), "increment", null);
               case ZONE_COMMANDS, SLOW_CLIENTS ->
                   client.call(
                       ZoneLayout.formatZoneId(random.nextInt(layout.getZoneCount())),

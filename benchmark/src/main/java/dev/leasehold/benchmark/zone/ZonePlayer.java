@@ -1,5 +1,6 @@
 package dev.leasehold.benchmark.zone;
 
+import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.codec.ByteReader;
@@ -36,23 +37,17 @@ final class ZonePlayer {
     void onMoveReceived(boolean isOwn, long delayNanos);
   }
 
-  private static final class Entity {
-    final String id;
-    final @Nullable ZonePlayer player;
-    final int[] coordinates = new int[COORDINATE_COUNT];
-
-    Entity(String id, @Nullable ZonePlayer player) {
-      this.id = id;
-      this.player = player;
-    }
-  }
-
   final String id;
   final String token;
   private final ZoneLayout layout;
   private final SplittableRandom random;
   private final AtomicLongArray moveTimesNanos = new AtomicLongArray(REMEMBERED_MOVE_COUNT);
-  private final List<@Nullable Entity> entitiesBySlot = new ArrayList<>();
+
+  // The view, by slot. A free slot has no ID. Arrays keep the generator's own delay low.
+  private @Nullable String[] entityIds = {};
+  private @Nullable ZonePlayer[] movers = {};
+  private int[] coordinates = {};
+
   private double x;
   private double z;
   private double direction;
@@ -110,15 +105,19 @@ final class ZonePlayer {
   }
 
   Map<String, List<Integer>> listEntities() {
-    return entitiesBySlot.stream()
-        .filter(Objects::nonNull)
-        .collect(
-            Collectors.toMap(
-                entity -> entity.id, entity -> Arrays.stream(entity.coordinates).boxed().toList()));
+    Map<String, List<Integer>> entities = new HashMap<>();
+    for (int slot = 0; slot < entityIds.length; slot++) {
+      List<Integer> position =
+          Arrays.stream(coordinates, slot * COORDINATE_COUNT, (slot + 1) * COORDINATE_COUNT).boxed().toList();
+      if (entityIds[slot] != null && entities.put(entityIds[slot], position) != null) {
+        throw new IllegalStateException(id + " has " + entityIds[slot] + " in two slots");
+      }
+    }
+    return entities;
   }
 
   void clearEntities() {
-    entitiesBySlot.clear();
+    Arrays.fill(entityIds, null);
   }
 
   /**
@@ -142,33 +141,38 @@ final class ZonePlayer {
         if (isAdded) {
           input.readString();
         } else {
-          entitiesBySlot.set(slot, null);
+          entityIds[slot] = null;
         }
         continue;
       } else if (isAdded) {
         addEntity(slot, input.readString(), players);
       }
-      Entity entity = requireNonNull(entitiesBySlot.get(slot));
-      int previousMoveNumber = entity.coordinates[HEADING];
-      SpatialUpdate.applyDifferences(input, (int) header, entity.coordinates);
+      requireNonNull(entityIds[slot]);
+      int previousMoveNumber = coordinates[slot * COORDINATE_COUNT + HEADING];
+      SpatialUpdate.applyDifferences(input, (int) header, coordinates, slot * COORDINATE_COUNT);
       if ((header & SpatialUpdate.PROPERTIES) != 0) {
         input.skipBytes(input.readLength());
       }
-      if (equals(entity.player)) {
-        reportMoves(receivedOwnMoveNumber, entity.coordinates[HEADING], true, nowNanos, listener);
-        receivedOwnMoveNumber = Math.max(receivedOwnMoveNumber, entity.coordinates[HEADING]);
-      } else if (timesOthers && entity.player != null && !isAdded) {
-        entity.player.reportMoves(
-            previousMoveNumber, entity.coordinates[HEADING], false, nowNanos, listener);
+      int number = coordinates[slot * COORDINATE_COUNT + HEADING];
+      ZonePlayer mover = movers[slot];
+      if (equals(mover)) {
+        reportMoves(receivedOwnMoveNumber, number, true, nowNanos, listener);
+        receivedOwnMoveNumber = Math.max(receivedOwnMoveNumber, number);
+      } else if (timesOthers && mover != null && !isAdded) {
+        mover.reportMoves(previousMoveNumber, number, false, nowNanos, listener);
       }
     }
   }
 
   private void addEntity(int slot, String entityId, Map<String, ZonePlayer> players) {
-    while (entitiesBySlot.size() <= slot) {
-      entitiesBySlot.add(null);
+    if (slot >= entityIds.length) {
+      entityIds = Arrays.copyOf(entityIds, slot + 32);
+      movers = Arrays.copyOf(movers, entityIds.length);
+      coordinates = Arrays.copyOf(coordinates, entityIds.length * COORDINATE_COUNT);
     }
-    entitiesBySlot.set(slot, new Entity(entityId, players.get(entityId)));
+    entityIds[slot] = entityId;
+    movers[slot] = players.get(entityId);
+    Arrays.fill(coordinates, slot * COORDINATE_COUNT, (slot + 1) * COORDINATE_COUNT, 0);
   }
 
   /** A move that a later one has replaced counts until that one arrives. */

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ReferenceEquality") // Entities and their properties have identity.
 public final class Observer {
-  private static final int COORDINATE_COUNT = SpatialUpdate.COORDINATES.size();
+  private static final int COORDINATE_COUNT = SpatialUpdate.COORDINATE_COUNT;
 
   /** In a crowd, this many of the nearest entities move in each frame. */
   private static final int NEAR_COUNT = 100;
@@ -31,7 +31,6 @@ public final class Observer {
   private static final int DISTANT_MOVES_PER_FRAME = 150;
 
   private static final int MAX_DISTANT_PERIOD = 10;
-  private static final int DISTANCE_BUCKET_COUNT = 128;
 
   /** The client. */
   public interface Receiver {
@@ -44,54 +43,6 @@ public final class Observer {
     void onFailure(ObjectReply.Failure failure);
   }
 
-  /** The memory of one pass, which collects the entities that an observer sees. */
-  static final class Scratch implements Grid.Visitor {
-    private final List<Entity> entities = new ArrayList<>();
-    private final DoubleArrayList squaredDistances = new DoubleArrayList();
-    private final ByteWriter output = new ByteWriter();
-    private long passNumber;
-
-    @Override
-    public void visitEntity(Entity entity, double squaredDistance) {
-      if (entity.identity.records.size() == 1 || selectRecord(entity.identity) == entity) {
-        entities.add(entity);
-        squaredDistances.add(squaredDistance);
-      }
-    }
-
-    /**
-     * Among the zones in sight, prefers one that still has the entity, and then the latest change.
-     */
-    private @Nullable Entity selectRecord(Entity.Identity identity) {
-      Entity selected = null;
-      for (Entity record : identity.records) {
-        if (record.zone.passNumber == passNumber
-            && (selected == null
-                || (selected.isRemoved == record.isRemoved
-                    ? record.changeMillis >= selected.changeMillis
-                    : selected.isRemoved))) {
-          selected = record;
-        }
-      }
-      return selected;
-    }
-
-    /** Returns about the squared distance within which there are {@link #NEAR_COUNT} entities. */
-    private double findNearLimit(long radius) {
-      int[] counts = new int[DISTANCE_BUCKET_COUNT + 1];
-      for (int index = 0; index < entities.size(); index++) {
-        counts[
-            (int)
-                (Math.sqrt(squaredDistances.getDouble(index)) * DISTANCE_BUCKET_COUNT / radius)]++;
-      }
-      int bucket = 0;
-      for (int sum = 0; sum < NEAR_COUNT; bucket++) {
-        sum += counts[bucket];
-      }
-      return Math.pow((double) bucket * radius / DISTANCE_BUCKET_COUNT, 2);
-    }
-  }
-
   private final Space space;
   private final String subject;
   private final boolean isPlayer;
@@ -100,13 +51,16 @@ public final class Observer {
   /** Null once the observer is closed. */
   private @Nullable Zone home;
 
+  /** The latest result of {@link #beginPass}. */
+  private @Nullable Entity ownEntity;
+
   private boolean hasNewHome;
   private boolean isStarted;
   private long frameMillis;
   private int updateCount;
 
-  // What the client has, by slot. A free slot has no identity.
-  private Entity.@Nullable Identity[] identities = {};
+  // What the client has, by slot. A free slot has the key 0.
+  private long[] keys = {};
   private int[] coordinates = {};
   private byte[][] properties = {};
 
@@ -168,15 +122,11 @@ public final class Observer {
       enterZone(zone.id);
       center = beginPass(zone);
     }
-    Scratch scratch = space.scratch;
-    if (center != null && center.hasPosition()) {
-      for (Zone neighbor : zone.getNeighborhood()) {
-        if (neighbor.passNumber == scratch.passNumber) {
-          neighbor.findEntities(center.coordinates, zone.getRadius(), scratch);
-        }
-      }
+    VisibleEntities visible = space.visible;
+    if (center != null) {
+      findEntities(zone, center);
     }
-    ByteWriter output = scratch.output;
+    ByteWriter output = space.output;
     output.truncate(0);
     output.writeLong(frameMillis);
     int headerBytes = output.size();
@@ -185,12 +135,11 @@ public final class Observer {
       output.writeLong(SpatialUpdate.ADDED | SpatialUpdate.REMOVED);
       output.writeString(zone.id);
     }
-    writeRemovals(scratch);
-    if (!writeEntities(scratch, zone.getRadius())) {
+    writeRemovals(visible, output);
+    if (!writeEntities(visible, output, zone.getRadius())) {
       zone.scheduleLateFlush();
     }
-    scratch.entities.clear();
-    scratch.squaredDistances.clear();
+    visible.clear();
     if (output.size() > headerBytes || !isStarted) {
       isStarted = true;
       receiver.onChanges(output);
@@ -205,67 +154,97 @@ public final class Observer {
 
   /** Marks the zones in sight, and returns the observer's own entity in them, or null. */
   private @Nullable Entity beginPass(Zone zone) {
-    long passNumber = ++space.scratch.passNumber;
+    long passNumber = ++space.visible.passNumber;
     for (Zone neighbor : zone.getNeighborhood()) {
       if (maySee(neighbor)) {
         neighbor.passNumber = passNumber;
         frameMillis = Math.max(frameMillis, requireNonNull(neighbor.getHeader()).frameMillis());
       }
     }
-    Entity.Identity identity = space.findIdentity(subject);
-    return identity == null ? null : space.scratch.selectRecord(identity);
+    Entity own = ownEntity;
+    if (own == null
+        || own.isDeleted
+        || own.zone.passNumber != passNumber
+        || !space.hasOneRecord(own.table.keys[own.row])) {
+      Entity.Identity identity = space.findIdentity(subject);
+      ownEntity = identity == null ? null : space.visible.selectRecord(identity);
+    }
+    return ownEntity;
   }
 
-  /** Frees the slots of the entities that have left, and tells the others their slots. */
-  private void writeRemovals(Scratch scratch) {
-    for (int index = 0; index < scratch.entities.size(); index++) {
-      Entity.Identity identity = scratch.entities.get(index).identity;
-      identity.passNumber = scratch.passNumber;
-      identity.slot = -1;
+  private void findEntities(Zone zone, Entity own) {
+    int[] center = space.center;
+    System.arraycopy(own.table.coordinates, own.row * COORDINATE_COUNT, center, 0, COORDINATE_COUNT);
+    if (center[0] == SpatialUpdate.NO_POSITION) {
+      return;
     }
-    for (int slot = 0; slot < identities.length; slot++) {
-      Entity.Identity identity = identities[slot];
-      if (identity != null && identity.passNumber == scratch.passNumber) {
-        identity.slot = slot;
-      } else if (identity != null) {
-        identities[slot] = null;
-        scratch.output.writeLong((long) slot << SpatialUpdate.FLAG_BITS | SpatialUpdate.REMOVED);
+    for (Zone neighbor : zone.getNeighborhood()) {
+      if (neighbor.passNumber == space.visible.passNumber) {
+        neighbor.findEntities(center, zone.getRadius(), space.visible);
+      }
+    }
+    space.visible.endTable();
+  }
+
+  /** Frees the slots of the entities that have left, and finds those of the others, or -1. */
+  private void writeRemovals(VisibleEntities visible, ByteWriter output) {
+    // A key is negative until its entity is found.
+    for (int slot = 0; slot < keys.length; slot++) {
+      if (keys[slot] != 0) {
+        space.slotsByHandle[(int) keys[slot]] = slot;
+        keys[slot] = -keys[slot];
+      }
+    }
+    for (int index = 0; index < visible.count; index++) {
+      long key = visible.keys[index];
+      int slot = space.slotsByHandle[(int) key];
+      if (slot < keys.length && keys[slot] == -key) {
+        keys[slot] = key;
+        visible.slots[index] = slot;
+      } else {
+        visible.slots[index] = -1;
+      }
+    }
+    for (int slot = 0; slot < keys.length; slot++) {
+      if (keys[slot] < 0) {
+        keys[slot] = 0;
+        output.writeLong((long) slot << SpatialUpdate.FLAG_BITS | SpatialUpdate.REMOVED);
       }
     }
   }
 
   /** Returns false if the move of a distant entity has to wait for a later update. */
-  private boolean writeEntities(Scratch scratch, long radius) {
-    int count = scratch.entities.size();
+  private boolean writeEntities(VisibleEntities visible, ByteWriter output, long radius) {
     int period =
         Math.clamp(
-            Math.ceilDiv(count - NEAR_COUNT, DISTANT_MOVES_PER_FRAME), 1, MAX_DISTANT_PERIOD);
-    double nearLimit = period == 1 ? Double.POSITIVE_INFINITY : scratch.findNearLimit(radius);
+            Math.ceilDiv(visible.count - NEAR_COUNT, DISTANT_MOVES_PER_FRAME), 1, MAX_DISTANT_PERIOD);
+    double nearLimit = period == 1 ? Double.POSITIVE_INFINITY : visible.findNearLimit(NEAR_COUNT, radius);
     int turn = Math.floorMod(updateCount++, period);
     boolean isComplete = true;
     int freeSlot = 0;
-    for (int index = 0; index < count; index++) {
-      Entity entity = scratch.entities.get(index);
-      int slot = entity.identity.slot;
+    for (int index = 0; index < visible.count; index++) {
+      EntityTable table = visible.getTable(index);
+      int row = visible.rows[index];
+      int slot = visible.slots[index];
       int flags = 0;
       if (slot < 0) {
         freeSlot = findFreeSlot(freeSlot);
         slot = freeSlot;
-        identities[slot] = entity.identity;
+        keys[slot] = visible.keys[index];
         Arrays.fill(coordinates, slot * COORDINATE_COUNT, (slot + 1) * COORDINATE_COUNT, 0);
+        properties[slot] = table.properties[row];
         flags = SpatialUpdate.ADDED | SpatialUpdate.PROPERTIES;
-      } else if (properties[slot] != entity.properties) {
-        flags = Arrays.equals(properties[slot], entity.properties) ? 0 : SpatialUpdate.PROPERTIES;
-        properties[slot] = entity.properties;
+      } else if (properties[slot] != table.properties[row]) {
+        flags = Arrays.equals(properties[slot], table.properties[row]) ? 0 : SpatialUpdate.PROPERTIES;
+        properties[slot] = table.properties[row];
       }
       int moveFlags =
           SpatialUpdate.compareCoordinates(
-              coordinates, slot * COORDINATE_COUNT, entity.coordinates);
+              coordinates, slot * COORDINATE_COUNT, table.coordinates, row * COORDINATE_COUNT);
       if (flags != 0
           || (moveFlags != 0
-              && (scratch.squaredDistances.getDouble(index) <= nearLimit
-                  || slot % period == turn))) {
-        writeEntity(scratch.output, slot, flags | moveFlags, entity);
+              && (visible.squaredDistances[index] <= nearLimit || slot % period == turn))) {
+        writeEntity(output, slot, flags | moveFlags, table, row);
       } else {
         isComplete &= moveFlags == 0;
       }
@@ -273,28 +252,28 @@ public final class Observer {
     return isComplete;
   }
 
-  private void writeEntity(ByteWriter output, int slot, int flags, Entity entity) {
+  private void writeEntity(ByteWriter output, int slot, int flags, EntityTable table, int row) {
     output.writeLong((long) slot << SpatialUpdate.FLAG_BITS | flags);
     if ((flags & SpatialUpdate.ADDED) != 0) {
-      output.writeString(entity.identity.id);
-      properties[slot] = entity.properties;
+      output.writeString(table.entities[row].identity.id);
     }
     SpatialUpdate.writeDifferences(
-        output, coordinates, slot * COORDINATE_COUNT, entity.coordinates);
-    System.arraycopy(entity.coordinates, 0, coordinates, slot * COORDINATE_COUNT, COORDINATE_COUNT);
+        output, coordinates, slot * COORDINATE_COUNT, table.coordinates, row * COORDINATE_COUNT);
+    System.arraycopy(
+        table.coordinates, row * COORDINATE_COUNT, coordinates, slot * COORDINATE_COUNT, COORDINATE_COUNT);
     if ((flags & SpatialUpdate.PROPERTIES) != 0) {
-      output.writeBytes(entity.properties);
+      output.writeBytes(properties[slot]);
     }
   }
 
   private int findFreeSlot(int firstSlot) {
     int slot = firstSlot;
-    while (slot < identities.length && identities[slot] != null) {
+    while (slot < keys.length && keys[slot] != 0) {
       slot++;
     }
-    if (slot == identities.length) {
+    if (slot == keys.length) {
       int capacity = slot + slot / 2 + 16;
-      identities = Arrays.copyOf(identities, capacity);
+      keys = Arrays.copyOf(keys, capacity);
       coordinates = Arrays.copyOf(coordinates, capacity * COORDINATE_COUNT);
       properties = Arrays.copyOf(properties, capacity);
     }

@@ -1,5 +1,8 @@
 package dev.leasehold.gateway.spatial;
 
+import dev.leasehold.protocol.codec.ByteWriter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +23,19 @@ public final class Space {
   final Feeds feeds;
 
   /** Serves every {@link Observer#sendChanges} in turn. */
-  final Observer.Scratch scratch = new Observer.Scratch();
+  final VisibleEntities visible = new VisibleEntities(this);
+
+  final ByteWriter output = new ByteWriter();
+  final int[] center = new int[EntityTable.COORDINATE_COUNT];
+
+  /** By handle: the slot in which the latest observer that had the entity had it. */
+  int[] slotsByHandle = new int[16];
+
+  /** The handles of the identities with several records. */
+  private final BitSet sharedHandles = new BitSet();
+
+  private final IntArrayList freeHandles = new IntArrayList();
+  private long lastSerialNumber;
 
   private final Map<String, Zone> zones = new HashMap<>();
   private final Map<String, Entity.Identity> identities = new HashMap<>();
@@ -43,15 +58,40 @@ public final class Space {
     return identities.get(entityId);
   }
 
-  Entity createEntity(String entityId, Zone zone) {
-    Entity entity = new Entity(identities.computeIfAbsent(entityId, Entity.Identity::new), zone);
-    entity.identity.records.add(entity);
-    return entity;
+  /** Requires that the identity of {@code key} has a record. */
+  boolean hasOneRecord(long key) {
+    return !sharedHandles.get((int) key);
   }
 
+  /** Appends a new record to {@code table}. */
+  void createEntity(String entityId, Zone zone, EntityTable table) {
+    Entity.Identity identity = identities.get(entityId);
+    if (identity == null) {
+      int handle = freeHandles.isEmpty() ? identities.size() : freeHandles.popInt();
+      if (handle == slotsByHandle.length) {
+        slotsByHandle = new int[2 * handle];
+      }
+      identity = new Entity.Identity(entityId, ++lastSerialNumber << Integer.SIZE | handle);
+      identities.put(entityId, identity);
+    } else {
+      sharedHandles.set((int) identity.key);
+    }
+    Entity entity = new Entity(identity, zone, table);
+    identity.records.add(entity);
+    table.addEntity(entity);
+  }
+
+  /** The entity's table must drop its row before the next pass. */
   void deleteEntity(Entity entity) {
-    if (entity.identity.records.remove(entity) && entity.identity.records.isEmpty()) {
-      identities.remove(entity.identity.id);
+    Entity.Identity identity = entity.identity;
+    entity.isDeleted = true;
+    if (!identity.records.remove(entity)) {
+      return;
+    } else if (identity.records.isEmpty()) {
+      identities.remove(identity.id);
+      freeHandles.add((int) identity.key);
+    } else if (identity.records.size() == 1) {
+      sharedHandles.clear((int) identity.key);
     }
   }
 }

@@ -40,9 +40,10 @@ public final class Zone {
   private List<Zone> neighborhood = List.of(this);
 
   /** In the order of the worker's list. */
-  private List<Entity> entities = new ArrayList<>();
+  private EntityTable entities = new EntityTable();
 
-  private Grid grid = new Grid(1);
+  /** Those that are {@link Entity#isRemoved}. */
+  private final EntityTable removedEntities = new EntityTable();
 
   /** The latest one, without its changes. Null before the first, and after a failure. */
   private @Nullable SpatialUpdate header;
@@ -75,33 +76,29 @@ public final class Zone {
     List<Entity> removed = new ArrayList<>(0);
     if (isSnapshot) {
       // The new records continue the same identities, so observers see only the differences.
-      List<Entity> replaced = entities;
-      entities = new ArrayList<>();
-      grid = new Grid(getRadius());
+      List<Entity> replaced = entities.listEntities();
+      entities = new EntityTable();
       applyChanges(new ByteReader(update.changes()), 0, removed);
       for (Entity entity : replaced) {
         Entity successor = entity.identity.records.getLast();
         if (successor.zone.equals(this) && !successor.equals(entity)) {
-          successor.changeMillis = entity.changeMillis;
+          entities.changeMillis[successor.row] = entity.getChangeMillis();
           space.deleteEntity(entity);
         } else {
           // It may have crossed a border just before this zone moved to another worker.
-          entity.isRemoved = true;
-          entity.cell = null;
-          grid.updateEntity(entity);
-          removed.add(entity);
+          markRemoved(entity, removed);
         }
       }
     } else {
       applyChanges(new ByteReader(update.changes()), update.frameMillis(), removed);
     }
     if (update.neighborIds().isEmpty()) {
-      removed.forEach(this::deleteEntity);
+      deleteRemovedEntities(removed);
     } else if (!removed.isEmpty()) {
       space.updates.loop.schedule(
           LINGER_NANOS + 2L * update.frameIntervalMillis() * NANOS_PER_MILLI,
           () -> {
-            removed.forEach(this::deleteEntity);
+            deleteRemovedEntities(removed);
             // The next frame usually comes first.
             listAffectedZones().forEach(Zone::scheduleLateFlush);
           });
@@ -122,8 +119,8 @@ public final class Zone {
     closeFeed = null;
     header = null;
     hasFailed = true;
-    entities.forEach(this::deleteEntity);
-    entities = new ArrayList<>();
+    entities.listEntities().forEach(space::deleteEntity);
+    entities = new EntityTable();
     List.copyOf(observers).forEach(observer -> observer.fail(failure));
     dependents.forEach(zone -> zone.scheduleFlush(0));
     if (!isClosed) {
@@ -156,14 +153,16 @@ public final class Zone {
     return header;
   }
 
-  /** Returns the radius in the unit of {@link Entity#coordinates}. Requires a header. */
+  /** Returns the radius in the unit of {@link EntityTable#coordinates}. Requires a header. */
   long getRadius() {
     return Math.max(1, Math.round(requireNonNull(header).radius() * SpatialUpdate.SCALE));
   }
 
   /** Requires a header. During a deployment, {@code radius} may exceed this zone's own. */
-  void findEntities(int[] center, long radius, Grid.Visitor visitor) {
-    grid.findEntities(center, Math.min(radius, getRadius()), visitor);
+  void findEntities(int[] center, long radius, VisibleEntities result) {
+    long ownRadius = Math.min(radius, getRadius());
+    entities.findEntities(center, ownRadius, result);
+    removedEntities.findEntities(center, ownRadius, result);
   }
 
   /**
@@ -182,35 +181,41 @@ public final class Zone {
   }
 
   private void applyChanges(ByteReader input, long changeMillis, List<Entity> removed) {
-    int index = 0;
-    while (input.hasRemaining()) {
+    int firstRemovedRow = Integer.MAX_VALUE;
+    for (int row = 0; input.hasRemaining(); row++) {
       long operation = input.readLong();
       int flags = (int) operation & ((1 << SpatialUpdate.FLAG_BITS) - 1);
-      index += (int) (operation >>> SpatialUpdate.FLAG_BITS);
+      row += (int) (operation >>> SpatialUpdate.FLAG_BITS);
       if ((flags & SpatialUpdate.ADDED) != 0) {
-        entities.add(space.createEntity(input.readString(), this));
+        space.createEntity(input.readString(), this, entities);
       }
-      Entity entity = entities.get(index++);
       if ((flags & SpatialUpdate.REMOVED) != 0) {
-        entity.isRemoved = true;
-        removed.add(entity);
+        firstRemovedRow = Math.min(firstRemovedRow, row);
+        markRemoved(entities.entities[row], removed);
         continue;
       }
-      entity.changeMillis = changeMillis;
-      SpatialUpdate.applyDifferences(input, flags, entity.coordinates);
+      entities.changeMillis[row] = changeMillis;
+      SpatialUpdate.applyDifferences(
+          input, flags, entities.coordinates, row * EntityTable.COORDINATE_COUNT);
       if ((flags & SpatialUpdate.PROPERTIES) != 0) {
-        entity.properties = input.readBytes();
+        entities.properties[row] = input.readBytes();
       }
-      grid.updateEntity(entity);
     }
     if (!removed.isEmpty()) {
-      entities.removeIf(entity -> entity.isRemoved);
+      entities.removeEntities(firstRemovedRow, entity -> entity.isRemoved);
     }
+    entities.markMoved();
   }
 
-  private void deleteEntity(Entity entity) {
-    grid.removeEntity(entity);
-    space.deleteEntity(entity);
+  private void markRemoved(Entity entity, List<Entity> removed) {
+    entity.isRemoved = true;
+    removedEntities.adoptEntity(entity);
+    removed.add(entity);
+  }
+
+  private void deleteRemovedEntities(List<Entity> removed) {
+    removed.forEach(space::deleteEntity);
+    removedEntities.removeEntities(0, entity -> entity.isDeleted);
   }
 
   private List<Zone> listAffectedZones() {
@@ -283,7 +288,7 @@ public final class Zone {
     if (observers.isEmpty() && dependents.isEmpty() && !isClosed) {
       isClosed = true;
       space.removeZone(this);
-      entities.forEach(space::deleteEntity);
+      entities.listEntities().forEach(space::deleteEntity);
       if (closeFeed != null) {
         closeFeed.run();
       }

@@ -31,6 +31,9 @@ public record SpatialUpdate(
   /** The properties of a {@code position}. The flag of each is 1 shifted left by its index. */
   public static final List<String> COORDINATES = List.of("x", "y", "z", "heading");
 
+  /** The size of {@link #COORDINATES}. */
+  public static final int COORDINATE_COUNT = 4;
+
   /** A coordinate is sent as an integer, after multiplication by this. */
   public static final int SCALE = 100;
 
@@ -44,19 +47,19 @@ public record SpatialUpdate(
   public static final int MAX_NEIGHBOR_COUNT = 32;
 
   /** Returns the flags of the coordinates that differ. */
-  public static int compareCoordinates(int[] previous, int previousOffset, int[] next) {
+  public static int compareCoordinates(int[] previous, int previousOffset, int[] next, int nextOffset) {
     int flags = 0;
-    for (int index = 0; index < next.length; index++) {
-      flags |= previous[previousOffset + index] == next[index] ? 0 : 1 << index;
+    for (int index = 0; index < COORDINATE_COUNT; index++) {
+      flags |= previous[previousOffset + index] == next[nextOffset + index] ? 0 : 1 << index;
     }
     return flags;
   }
 
   /** Writes each difference that is not 0, as a zigzag integer. */
   public static void writeDifferences(
-      ByteWriter output, int[] previous, int previousOffset, int[] next) {
-    for (int index = 0; index < next.length; index++) {
-      long difference = (long) next[index] - previous[previousOffset + index];
+      ByteWriter output, int[] previous, int previousOffset, int[] next, int nextOffset) {
+    for (int index = 0; index < COORDINATE_COUNT; index++) {
+      long difference = (long) next[nextOffset + index] - previous[previousOffset + index];
       if (difference != 0) {
         output.writeLong((difference << 1) ^ (difference >> 63));
       }
@@ -64,11 +67,11 @@ public record SpatialUpdate(
   }
 
   /** Adds what {@link #writeDifferences} wrote to {@code coordinates}. */
-  public static void applyDifferences(ByteReader input, int flags, int[] coordinates) {
-    for (int index = 0; index < coordinates.length; index++) {
+  public static void applyDifferences(ByteReader input, int flags, int[] coordinates, int offset) {
+    for (int index = 0; index < COORDINATE_COUNT; index++) {
       if ((flags & (1 << index)) != 0) {
         long encoded = input.readLong();
-        coordinates[index] += (int) ((encoded >>> 1) ^ -(encoded & 1));
+        coordinates[offset + index] += (int) ((encoded >>> 1) ^ -(encoded & 1));
       }
     }
   }

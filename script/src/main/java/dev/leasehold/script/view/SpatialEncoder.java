@@ -88,7 +88,7 @@ public final class SpatialEncoder {
     readCoordinates(next, nextCoordinates);
     boolean hasNewProperties = addedId != null || !hasEqualProperties(previous, next);
     int flags =
-        SpatialUpdate.compareCoordinates(previousCoordinates, 0, nextCoordinates)
+        SpatialUpdate.compareCoordinates(previousCoordinates, 0, nextCoordinates, 0)
             | (hasNewProperties ? SpatialUpdate.PROPERTIES : 0)
             | (addedId != null ? SpatialUpdate.ADDED : 0);
     if (flags == 0) {
@@ -99,7 +99,7 @@ public final class SpatialEncoder {
     if (addedId != null) {
       output.writeString(addedId);
     }
-    SpatialUpdate.writeDifferences(output, previousCoordinates, 0, nextCoordinates);
+    SpatialUpdate.writeDifferences(output, previousCoordinates, 0, nextCoordinates, 0);
     if (hasNewProperties) {
       output.writeBytes(ViewValue.writeJson(omitPosition(next)));
     }
