@@ -20,6 +20,8 @@ let timer;
 class Player {
   direction = Math.random() * 2 * Math.PI;
   moveNumber = 0;
+  /** @type {ArrayBuffer[]} */
+  deferredMessages = [];
   moveTimesMs = new Float64Array(REMEMBERED_MOVE_COUNT);
 
   /** @param {string} id @param {number} roomIndex @param {number} size */
@@ -44,6 +46,19 @@ class Player {
     this.getPosition().forEach((value, index) => bytes.writeUInt16BE(value, 2 * index));
     this.room.sendBytes(0, bytes);
     sentCount++;
+  }
+
+  /** Decoding costs more than the server's work, so a player that times nothing defers it until the end. @param {boolean} timesOthers */
+  receiveMessages(timesOthers) {
+    const socket = this.room.connection.transport.ws;
+    this.decodeMessage = socket.onmessage;
+    socket.onmessage = (event) => {
+      // A WebSocket frame of this size has a header of 4 bytes.
+      receivedBytes += 4 + event.data.byteLength;
+      if (timesOthers) this.decodeMessage(event);
+      else this.deferredMessages.push(event.data);
+    };
+    if (timesOthers) this.timeMovesOfOthers();
   }
 
   /** A move that a later one has replaced counts until that one arrives. */
@@ -72,12 +87,7 @@ serveParent({
       const player = new Player(`walker/${index}`, index % roomIds.length, size);
       players.set(player.id, player);
       player.room = await client.joinById(roomIds[player.roomIndex], { id: player.id, x: player.x, z: player.z });
-      // A WebSocket frame of this size has a header of 4 bytes.
-      player.room.connection.transport.ws.addEventListener(
-        "message",
-        ({ data }) => (receivedBytes += 4 + data.byteLength),
-      );
-      if (Math.floor(index / roomIds.length) % TIMING_INTERVAL === 0) player.timeMovesOfOthers();
+      player.receiveMessages(Math.floor(index / roomIds.length) % TIMING_INTERVAL === 0);
     }
   },
 
@@ -107,6 +117,7 @@ serveParent({
     const violations = [];
     let entityCount = 0;
     for (const player of players.values()) {
+      for (const data of player.deferredMessages.splice(0)) player.decodeMessage({ data });
       const [centerX, centerZ] = player.getPosition();
       const expected = positionsByRoom[player.roomIndex]
         .filter(([, [x, z]]) => (x - centerX) ** 2 + (z - centerZ) ** 2 <= RADIUS ** 2)

@@ -122,7 +122,7 @@ serveParent({
   /** Returns the server's URL and the IDs of its rooms. */
   async startServer({ roomCount, size, npcCount, port }) {
     const server = defineServer({
-      transport: new WebSocketTransport(),
+      transport: new WebSocketTransport({ pingInterval: 0 }),
       rooms: { zone: defineRoom(ZoneRoom) },
       greet: false,
     });

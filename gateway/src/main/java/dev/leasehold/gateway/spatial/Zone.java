@@ -19,7 +19,7 @@ public final class Zone {
   private static final long NANOS_PER_MILLI = 1_000_000;
 
   /** How long observers wait for the neighbors' updates of the same frame. */
-  private static final long MAX_GATHER_NANOS = 20 * NANOS_PER_MILLI;
+  private static final long MAX_GATHER_NANOS = 30 * NANOS_PER_MILLI;
 
   /** How long the first value waits for the neighbors' snapshots. */
   private static final long MAX_START_NANOS = 500 * NANOS_PER_MILLI;

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ReferenceEquality") // Unchanged containers keep their identity.
 public final class SpatialEncoder {
   private static final String POSITION = "position";
+  private static final int SAMPLE_COUNT = 31;
   private static final JsonContainer EMPTY = new JsonContainer(new String[0], new Object[0]);
 
   private final ByteWriter output = new ByteWriter();
@@ -56,6 +57,23 @@ public final class SpatialEncoder {
     SpatialEncoder encoder = new SpatialEncoder();
     encoder.writeChanges(previous == null ? EMPTY : getPart(previous, 0), getPart(next, 0));
     return encoder.output.toByteArray();
+  }
+
+  /** Returns the median x of a few of the entities that have a position, or 0. */
+  public static double estimateMedianX(ViewValue value) {
+    int[] coordinates = new int[SpatialUpdate.COORDINATE_COUNT];
+    Object[] entities = getPart(value, 0).values;
+    int[] samples = new int[Math.min(entities.length, SAMPLE_COUNT)];
+    int count = 0;
+    for (int index = 0; index < samples.length; index++) {
+      readCoordinates(
+          toObject(entities[index * entities.length / samples.length]), coordinates);
+      if (coordinates[0] != SpatialUpdate.NO_POSITION) {
+        samples[count++] = coordinates[0];
+      }
+    }
+    Arrays.sort(samples, 0, count);
+    return count == 0 ? 0 : (double) samples[count / 2] / SpatialUpdate.SCALE;
   }
 
   private static JsonContainer getPart(ViewValue value, int index) {

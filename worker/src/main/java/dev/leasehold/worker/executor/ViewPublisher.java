@@ -1,5 +1,6 @@
 package dev.leasehold.worker.executor;
 
+import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.ErrorCode;
@@ -342,13 +343,18 @@ final class ViewPublisher {
         return null;
       }
       TypeManifest type = requireNonNull(activation.getType()).manifest;
+      VolatileObject object = requireNonNull(activation.volatileObject);
+      int intervalMillis = requireNonNull(type.volatileState()).frameIntervalMillis();
+      Map<String, Double> radii = type.getSpatialViews();
+      double radius = requireNonNull(radii.get(view));
+      // With several views, the radius is the same whichever is watched.
+      object.frameOffsetMillis =
+          FramePhase.computeOffsetMillis(
+              activation.objectId, transition.next(), !neighborIds.isEmpty(), Collections.max(radii.values()), intervalMillis);
       return SpatialUpdate.CODEC.encode(
           new SpatialUpdate(
-              isFrame
-                  ? requireNonNull(activation.volatileObject).frameMillis
-                  : clock.getWallTimeMillis(),
-              requireNonNull(type.volatileState()).frameIntervalMillis(),
-              requireNonNull(type.getSpatialViews().get(view)),
+              isFrame ? object.frameMillis : clock.getWallTimeMillis() - object.frameOffsetMillis,
+ intervalMillis, radius,
               type.playerAccess().get(view),
               neighborIds,
               changes));

@@ -30,6 +30,9 @@ final class VolatileObject {
   boolean isFrameScheduled;
   boolean isFrameDue;
 
+  /** A frame runs this long after {@link #frameMillis}. See {@link FramePhase}. */
+  int frameOffsetMillis;
+
   /** The {@link VolatileState#getVersion} that watches must reach without waiting for a frame. */
   long publishedVersion;
 

@@ -251,10 +251,10 @@ final class VolatileRunner {
 
   /**
    * Frames fall due at multiples of the interval on the cluster's clock, so that a gateway can
-   * merge those of neighboring zones into one message. Missed ones are skipped.
+   * merge those of neighboring zones into one message. They run after the {@link FramePhase}. Missed ones are skipped.
    */
   private void scheduleFrame(Activation activation, VolatileObject object, int intervalMillis) {
-    long nowMillis = clock.getWallTimeMillis();
+    long nowMillis = clock.getWallTimeMillis() - object.frameOffsetMillis;
     long nextMillis = (nowMillis / intervalMillis + 1) * intervalMillis;
     // The timer of the previous frame may have fired just before its time.
     long dueMillis = nextMillis == object.frameMillis ? nextMillis + intervalMillis : nextMillis;
