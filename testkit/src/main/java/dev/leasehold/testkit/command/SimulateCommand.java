@@ -1,5 +1,7 @@
 package dev.leasehold.testkit.command;
 
+import dev.leasehold.testkit.simulation.SignalSimulation;
+import dev.leasehold.testkit.history.HistoryEvent;
 import ch.qos.logback.classic.Level;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.leasehold.cli.ExtensionCommand;
@@ -63,6 +65,11 @@ public final class SimulateCommand implements ExtensionCommand {
       description = "Add and remove shards, and move ranges between them, during the faults.")
   private boolean hasMoves;
 
+  @Option(
+      names = "--volatile",
+      description = "Check signals, volatile state and spatial views instead.")
+  private boolean hasSignals;
+
   @Mixin private final OutputOptions output = new OutputOptions();
 
   private final AtomicInteger nextIndex = new AtomicInteger();
@@ -90,6 +97,9 @@ public final class SimulateCommand implements ExtensionCommand {
     }
     if (hasCells && hasMoves) {
       throw new IllegalArgumentException("--cells and --moves cannot be combined");
+    }
+    if (hasSignals && (hasCells || historyFile != null)) {
+      throw new IllegalArgumentException("--volatile cannot be combined with --cells or --history");
     }
     if (seedCount > 1) {
       // Every injected fault causes warnings. They help only when one seed is replayed.
@@ -135,12 +145,12 @@ public final class SimulateCommand implements ExtensionCommand {
   }
 
   private void runSeeds() {
-    try (SimulatedWorld world = Simulation.createWorld()) {
+    try (SimulatedWorld world = hasSignals ? SignalSimulation.createWorld() : Simulation.createWorld()) {
       for (int index = nextIndex.getAndIncrement();
           index < seedCount && failedSeeds.size() < MAX_FAILURE_COUNT;
           index = nextIndex.getAndIncrement()) {
         long seed = firstSeed + index;
-        recordResult(Simulation.runSeed(seed, world, getLayout()));
+        recordResult(hasSignals ? SignalSimulation.runSeed(seed, world, hasMoves, /* hasWalkers= */ true) : Simulation.runSeed(seed, world, getLayout()));
       }
     } catch (IOException error) {
       throw new UncheckedIOException(error);
@@ -156,6 +166,8 @@ public final class SimulateCommand implements ExtensionCommand {
     if (result.report() != null) {
       operationCount += result.report().operationCount();
       faultCount += result.report().faultCount();
+    } else if (hasSignals) {
+      faultCount += result.history().stream().filter(HistoryEvent.Fault.class::isInstance).count();
     }
     if (result.failure() != null) {
       failedSeeds.add(result.seed());
@@ -164,7 +176,7 @@ public final class SimulateCommand implements ExtensionCommand {
           result.seed(),
           result.failure(),
           result.seed(),
-          hasCells ? " --cells" : hasMoves ? " --moves" : "");
+          (hasCells ? " --cells" : hasMoves ? " --moves" : "") + (hasSignals ? " --volatile" : ""));
     } else if (++passedCount % PROGRESS_INTERVAL == 0) {
       System.err.printf("%d of %d seeds passed%n", passedCount, seedCount);
     }

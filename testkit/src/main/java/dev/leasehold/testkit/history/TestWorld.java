@@ -36,15 +36,7 @@ public final class TestWorld {
 
   /** Returns the source text by path, such as {@code scripts/counter.js}, in path order. */
   public static Map<String, String> getSources(int revision) {
-    Map<String, String> sources = new TreeMap<>();
-    for (String path : RESOURCE_PATHS) {
-      try (InputStream input =
-          Objects.requireNonNull(TestWorld.class.getResourceAsStream("world/" + path), path)) {
-        sources.put(path, new String(input.readAllBytes(), StandardCharsets.UTF_8));
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    }
+    Map<String, String> sources = readSources(TestWorld.class, "world/", RESOURCE_PATHS);
     sources.put(
         "scripts/lib/revision.js",
         "export const REVISION = "
@@ -52,6 +44,20 @@ public final class TestWorld {
             + ";\nexport const STATE_VERSION = "
             + getStateVersion(revision)
             + ";\n");
+    return sources;
+  }
+
+  /** Returns the text of each resource {@code prefix + path} beside {@code owner}, by path. */
+  public static Map<String, String> readSources(Class<?> owner, String prefix, List<String> paths) {
+    Map<String, String> sources = new TreeMap<>();
+    for (String path : paths) {
+      try (InputStream input =
+          Objects.requireNonNull(owner.getResourceAsStream(prefix + path), path)) {
+        sources.put(path, new String(input.readAllBytes(), StandardCharsets.UTF_8));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
     return sources;
   }
 

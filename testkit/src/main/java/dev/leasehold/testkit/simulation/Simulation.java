@@ -62,7 +62,13 @@ public final class Simulation {
       long localMessageCount,
       List<HistoryEvent> history,
       @Nullable CheckReport report,
-      @Nullable String failure) {}
+      @Nullable String failure) {
+    static Result ofError(long seed, List<HistoryEvent> history, RuntimeException error) {
+      StringWriter stackTrace = new StringWriter();
+      error.printStackTrace(new PrintWriter(stackTrace));
+      return new Result(seed, 0, 0, history, null, stackTrace.toString());
+    }
+  }
 
   private Simulation(
       long seed,
@@ -150,9 +156,7 @@ public final class Simulation {
           report,
           report.isPassed() ? null : report.formatChecks());
     } catch (RuntimeException error) {
-      StringWriter stackTrace = new StringWriter();
-      error.printStackTrace(new PrintWriter(stackTrace));
-      return new Result(seed, 0, 0, history, null, stackTrace.toString());
+      return Result.ofError(seed, history, error);
     }
   }
 
