@@ -43,7 +43,7 @@ public final class ZoneBenchmark {
   private static final Duration SETTLE_TIME = Duration.ofSeconds(2);
 
   /** A thread reads its players' updates one after another, which adds to the measured delay. */
-  private static final int PLAYERS_PER_THREAD = 1500;
+  private static final int PLAYERS_PER_THREAD = 1000;
 
   private static final String FIRST_ZONE = ZoneLayout.formatZoneId(0);
 

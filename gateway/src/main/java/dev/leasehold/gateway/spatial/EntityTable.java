@@ -78,14 +78,19 @@ final class EntityTable {
 
   /** Adds the entities within {@code radius} of {@code center} to {@code result}. */
   void findEntities(int[] center, long radius, VisibleEntities result) {
-    if (size == 0) {
-      return;
-    } else if (!isGridCurrent) {
+    if (isNear(center, radius)) {
+      result.beginTable(this);
+      grid.findRows(coordinates, center, radius, result);
+    }
+  }
+
+  /** Returns false only if no entity is within {@code radius} of {@code center}. */
+  boolean isNear(int[] center, long radius) {
+    if (size > 0 && !isGridCurrent) {
       isGridCurrent = true;
       grid.indexRows(coordinates, size, radius);
     }
-    result.beginTable(this);
-    grid.findRows(coordinates, center, radius, result);
+    return size > 0 && grid.isNear(center, radius);
   }
 
   private void setEntity(int row, Entity entity) {

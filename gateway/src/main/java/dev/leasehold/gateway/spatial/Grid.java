@@ -73,16 +73,10 @@ final class Grid {
     }
   }
 
-  /** Adds the rows within {@code radius} of {@code center} to {@code result}. */
+  /** Adds the rows within {@code radius} of {@code center} to {@code result}. Requires {@link #isNear}. */
   void findRows(int[] coordinates, int[] center, long radius, VisibleEntities result) {
     if (radius > indexedRadius) {
       indexRows(coordinates, rowCount, radius);
-    }
-    for (int axis = 0; axis < AXIS_COUNT; axis++) {
-      if (center[axis] + radius < minCoordinates[axis]
-          || center[axis] - radius > maxCoordinates[axis]) {
-        return;
-      }
     }
     long firstX = getFirstCell(center, radius, 0);
     long lastX = getLastCell(center, radius, 0);
@@ -101,6 +95,17 @@ final class Grid {
         searchBuckets(first, last, coordinates, center, radius, result);
       }
     }
+  }
+
+  /** Returns whether the box around the rows is within {@code radius} of {@code center} on each axis. */
+  boolean isNear(int[] center, long radius) {
+    for (int axis = 0; axis < AXIS_COUNT; axis++) {
+      if (center[axis] + radius < minCoordinates[axis]
+          || center[axis] - radius > maxCoordinates[axis]) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void searchBuckets(

@@ -64,6 +64,14 @@ public final class Observer {
   private int[] coordinates = {};
   private byte[][] properties = {};
 
+  /** Those of the own entity in the latest update, if {@link #hasCenter}. */
+  private final int[] center = new int[COORDINATE_COUNT];
+
+  private boolean hasCenter;
+
+  /** Whether a zone that it is near has changed since the latest update. */
+  boolean isOutdated;
+
   /** Belongs to {@link UpdateQueue}. */
   boolean isQueued;
 
@@ -99,7 +107,13 @@ public final class Observer {
     receiver.onFailure(failure);
   }
 
+  /** Returns false only if none of {@code entities} is in sight of the latest center. */
+  boolean isNear(EntityTable entities, long radius) {
+    return !hasCenter || entities.isNear(center, radius);
+  }
+
   void sendChanges() {
+    isOutdated = false;
     Zone zone = home;
     if (zone == null || zone.getHeader() == null) {
       return;
@@ -116,15 +130,16 @@ public final class Observer {
       zone.scheduleLateFlush();
       return;
     }
-    Entity center = beginPass(zone);
-    if (center != null && center.zone != zone && !center.isRemoved) {
-      zone = center.zone;
+    Entity own = beginPass(zone);
+    if (own != null && own.zone != zone && !own.isRemoved) {
+      zone = own.zone;
       enterZone(zone.id);
-      center = beginPass(zone);
+      own = beginPass(zone);
     }
     VisibleEntities visible = space.visible;
-    if (center != null) {
-      findEntities(zone, center);
+    hasCenter = false;
+    if (own != null) {
+      findEntities(zone, own);
     }
     ByteWriter output = space.output;
     output.truncate(0);
@@ -173,9 +188,9 @@ public final class Observer {
   }
 
   private void findEntities(Zone zone, Entity own) {
-    int[] center = space.center;
     System.arraycopy(own.table.coordinates, own.row * COORDINATE_COUNT, center, 0, COORDINATE_COUNT);
-    if (center[0] == SpatialUpdate.NO_POSITION) {
+    hasCenter = center[0] != SpatialUpdate.NO_POSITION;
+    if (!hasCenter) {
       return;
     }
     for (Zone neighbor : zone.getNeighborhood()) {

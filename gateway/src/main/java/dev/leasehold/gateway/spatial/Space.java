@@ -26,7 +26,6 @@ public final class Space {
   final VisibleEntities visible = new VisibleEntities(this);
 
   final ByteWriter output = new ByteWriter();
-  final int[] center = new int[EntityTable.COORDINATE_COUNT];
 
   /** By handle: the slot in which the latest observer that had the entity had it. */
   int[] slotsByHandle = new int[16];

@@ -51,6 +51,7 @@ public final class Zone {
   private @Nullable Runnable closeFeed;
   private boolean hasFailed;
   private boolean isClosed;
+  private boolean isGathering;
   private long linkedNanos;
   private @Nullable Long flushDueNanos;
 
@@ -106,10 +107,7 @@ public final class Zone {
     if (previous == null || !previous.neighborIds().equals(update.neighborIds())) {
       linkNeighbors();
     }
-    listAffectedZones()
-        .forEach(
-            zone ->
-                zone.scheduleFlush(zone.awaitsFrame(update.frameMillis()) ? MAX_GATHER_NANOS : 0));
+    listAffectedZones().forEach(zone -> zone.updateObservers(this));
   }
 
   /**
@@ -224,15 +222,63 @@ public final class Zone {
     return zones;
   }
 
-  /** Returns whether a zone in sight that reported the previous frame has not reported this one. */
-  private boolean awaitsFrame(long frameMillis) {
+  /**
+   * Follows an update of {@code source}. An observer gets one message per frame, as soon as the
+   * zones that it is near have reported that frame.
+   */
+  private void updateObservers(Zone source) {
+    if (header == null) {
+      return;
+    }
+    long frameMillis = requireNonNull(source.header).frameMillis();
+    long radius = getRadius();
+    List<Zone> awaitedZones = new ArrayList<>();
     for (Zone zone : neighborhood) {
       if (zone.header != null
           && zone.header.frameMillis() + zone.header.frameIntervalMillis() == frameMillis) {
+        awaitedZones.add(zone);
+      }
+    }
+    boolean isOwnUpdate = source.equals(this);
+    boolean awaitsOwnFrame = awaitedZones.contains(this);
+    for (Observer observer : observers) {
+      observer.isOutdated |= isOwnUpdate || observer.isNear(source.entities, radius);
+      if (!observer.isOutdated) {
+        continue;
+      } else if (awaitsOwnFrame || isNearAny(observer, awaitedZones, radius)) {
+        scheduleGatherTimeout();
+      } else {
+        space.updates.addObserver(observer);
+      }
+    }
+    if (isOwnUpdate) {
+      flushDueNanos = null;
+    } else {
+      // A change can also matter to the others, as when an entity has jumped out of their sight.
+      scheduleLateFlush();
+    }
+  }
+
+  private static boolean isNearAny(Observer observer, List<Zone> zones, long radius) {
+    for (int index = 0; index < zones.size(); index++) {
+      if (observer.isNear(zones.get(index).entities, radius)) {
         return true;
       }
     }
     return false;
+  }
+
+  /** A zone in which nothing has changed reports no frame. */
+  private void scheduleGatherTimeout() {
+    if (!isGathering) {
+      isGathering = true;
+      space.updates.loop.schedule(
+          MAX_GATHER_NANOS,
+          () -> {
+            isGathering = false;
+            observers.stream().filter(observer -> observer.isOutdated).forEach(space.updates::addObserver);
+          });
+    }
   }
 
   private void scheduleFlush(long delayNanos) {

@@ -13,7 +13,7 @@ import dev.leasehold.script.view.ViewValue;
  */
 final class FramePhase {
   /** The share of the interval that the sweep takes for a distance of one radius. */
-  private static final double SHARE_PER_RADIUS = 0.012;
+  private static final double SHARE_PER_RADIUS = 0.016;
 
   /** The offset rises to this share of the interval, and then falls again, so it has no jump. */
   private static final double MAX_SHARE = 0.75;
