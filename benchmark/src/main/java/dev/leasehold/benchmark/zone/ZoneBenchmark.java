@@ -304,7 +304,8 @@ public final class ZoneBenchmark {
               startNanos = System.nanoTime()) {
             RandomGenerator random = ThreadLocalRandom.current();
             switch (phase) {
-              case MOVES_ONLY, STEADY, KILL -> client.call("counter/" + random.nextInt(100), "increment", null);
+              case MOVES_ONLY, STEADY, KILL ->
+                  client.call("counter/" + random.nextInt(100), "increment", null);
               case ZONE_COMMANDS, SLOW_CLIENTS ->
                   client.call(
                       ZoneLayout.formatZoneId(random.nextInt(layout.getZoneCount())),

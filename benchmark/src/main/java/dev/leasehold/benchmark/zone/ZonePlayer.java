@@ -1,18 +1,15 @@
 package dev.leasehold.benchmark.zone;
 
-import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.codec.ByteReader;
 import dev.leasehold.protocol.object.SpatialUpdate;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -108,7 +105,9 @@ final class ZonePlayer {
     Map<String, List<Integer>> entities = new HashMap<>();
     for (int slot = 0; slot < entityIds.length; slot++) {
       List<Integer> position =
-          Arrays.stream(coordinates, slot * COORDINATE_COUNT, (slot + 1) * COORDINATE_COUNT).boxed().toList();
+          Arrays.stream(coordinates, slot * COORDINATE_COUNT, (slot + 1) * COORDINATE_COUNT)
+              .boxed()
+              .toList();
       if (entityIds[slot] != null && entities.put(entityIds[slot], position) != null) {
         throw new IllegalStateException(id + " has " + entityIds[slot] + " in two slots");
       }

@@ -44,7 +44,9 @@ final class EntityTable {
     setEntity(size++, entity);
   }
 
-  /** Appends a copy of the row that {@code entity} has in another table, which must then drop it. */
+  /**
+   * Appends a copy of the row that {@code entity} has in another table, which must then drop it.
+   */
   void adoptEntity(Entity entity) {
     EntityTable source = entity.table;
     int sourceRow = entity.row;

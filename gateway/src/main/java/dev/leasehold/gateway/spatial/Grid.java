@@ -73,7 +73,10 @@ final class Grid {
     }
   }
 
-  /** Adds the rows within {@code radius} of {@code center} to {@code result}. Requires {@link #isNear}. */
+  /**
+   * Adds the rows within {@code radius} of {@code center} to {@code result}. Requires {@link
+   * #isNear}.
+   */
   void findRows(int[] coordinates, int[] center, long radius, VisibleEntities result) {
     if (radius > indexedRadius) {
       indexRows(coordinates, rowCount, radius);
@@ -89,7 +92,8 @@ final class Grid {
         int first = computeBucket((int) firstX, (int) y, (int) z);
         int last = computeBucket((int) lastX, (int) y, (int) z);
         if (last < first) {
-          searchBuckets(first, computeBucket(-1, (int) y, (int) z), coordinates, center, radius, result);
+          searchBuckets(
+              first, computeBucket(-1, (int) y, (int) z), coordinates, center, radius, result);
           first = computeBucket(0, (int) y, (int) z);
         }
         searchBuckets(first, last, coordinates, center, radius, result);
@@ -97,7 +101,10 @@ final class Grid {
     }
   }
 
-  /** Returns whether the box around the rows is within {@code radius} of {@code center} on each axis. */
+  /**
+   * Returns whether the box around the rows is within {@code radius} of {@code center} on each
+   * axis.
+   */
   boolean isNear(int[] center, long radius) {
     for (int axis = 0; axis < AXIS_COUNT; axis++) {
       if (center[axis] + radius < minCoordinates[axis]

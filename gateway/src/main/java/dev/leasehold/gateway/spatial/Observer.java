@@ -7,10 +7,7 @@ import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.SpatialUpdate;
 import dev.leasehold.protocol.release.PlayerAccess;
-import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -188,7 +185,8 @@ public final class Observer {
   }
 
   private void findEntities(Zone zone, Entity own) {
-    System.arraycopy(own.table.coordinates, own.row * COORDINATE_COUNT, center, 0, COORDINATE_COUNT);
+    System.arraycopy(
+        own.table.coordinates, own.row * COORDINATE_COUNT, center, 0, COORDINATE_COUNT);
     hasCenter = center[0] != SpatialUpdate.NO_POSITION;
     if (!hasCenter) {
       return;
@@ -232,8 +230,11 @@ public final class Observer {
   private boolean writeEntities(VisibleEntities visible, ByteWriter output, long radius) {
     int period =
         Math.clamp(
-            Math.ceilDiv(visible.count - NEAR_COUNT, DISTANT_MOVES_PER_FRAME), 1, MAX_DISTANT_PERIOD);
-    double nearLimit = period == 1 ? Double.POSITIVE_INFINITY : visible.findNearLimit(NEAR_COUNT, radius);
+            Math.ceilDiv(visible.count - NEAR_COUNT, DISTANT_MOVES_PER_FRAME),
+            1,
+            MAX_DISTANT_PERIOD);
+    double nearLimit =
+        period == 1 ? Double.POSITIVE_INFINITY : visible.findNearLimit(NEAR_COUNT, radius);
     int turn = Math.floorMod(updateCount++, period);
     boolean isComplete = true;
     int freeSlot = 0;
@@ -250,7 +251,8 @@ public final class Observer {
         properties[slot] = table.properties[row];
         flags = SpatialUpdate.ADDED | SpatialUpdate.PROPERTIES;
       } else if (properties[slot] != table.properties[row]) {
-        flags = Arrays.equals(properties[slot], table.properties[row]) ? 0 : SpatialUpdate.PROPERTIES;
+        flags =
+            Arrays.equals(properties[slot], table.properties[row]) ? 0 : SpatialUpdate.PROPERTIES;
         properties[slot] = table.properties[row];
       }
       int moveFlags =
@@ -275,7 +277,11 @@ public final class Observer {
     SpatialUpdate.writeDifferences(
         output, coordinates, slot * COORDINATE_COUNT, table.coordinates, row * COORDINATE_COUNT);
     System.arraycopy(
-        table.coordinates, row * COORDINATE_COUNT, coordinates, slot * COORDINATE_COUNT, COORDINATE_COUNT);
+        table.coordinates,
+        row * COORDINATE_COUNT,
+        coordinates,
+        slot * COORDINATE_COUNT,
+        COORDINATE_COUNT);
     if ((flags & SpatialUpdate.PROPERTIES) != 0) {
       output.writeBytes(properties[slot]);
     }

@@ -77,7 +77,9 @@ final class VisibleEntities {
     return tables.get(tableIndexes[index]);
   }
 
-  /** Among the zones in sight, prefers one that still has the entity, and then the latest change. */
+  /**
+   * Among the zones in sight, prefers one that still has the entity, and then the latest change.
+   */
   @Nullable Entity selectRecord(Entity.Identity identity) {
     Entity selected = null;
     for (Entity record : identity.records) {

@@ -245,7 +245,8 @@ public final class Zone {
       observer.isOutdated |= isOwnUpdate || observer.isNear(source.entities, radius);
       if (!observer.isOutdated) {
         continue;
-      } else if (awaitsOwnFrame || isNearAny(observer, awaitedZones, radius)) {
+      }
+      if (awaitsOwnFrame || isNearAny(observer, awaitedZones, radius)) {
         scheduleGatherTimeout();
       } else {
         space.updates.addObserver(observer);
@@ -276,7 +277,9 @@ public final class Zone {
           MAX_GATHER_NANOS,
           () -> {
             isGathering = false;
-            observers.stream().filter(observer -> observer.isOutdated).forEach(space.updates::addObserver);
+            observers.stream()
+                .filter(observer -> observer.isOutdated)
+                .forEach(space.updates::addObserver);
           });
     }
   }

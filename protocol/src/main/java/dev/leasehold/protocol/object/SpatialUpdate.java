@@ -47,7 +47,8 @@ public record SpatialUpdate(
   public static final int MAX_NEIGHBOR_COUNT = 32;
 
   /** Returns the flags of the coordinates that differ. */
-  public static int compareCoordinates(int[] previous, int previousOffset, int[] next, int nextOffset) {
+  public static int compareCoordinates(
+      int[] previous, int previousOffset, int[] next, int nextOffset) {
     int flags = 0;
     for (int index = 0; index < COORDINATE_COUNT; index++) {
       flags |= previous[previousOffset + index] == next[nextOffset + index] ? 0 : 1 << index;

@@ -66,8 +66,7 @@ public final class SpatialEncoder {
     int[] samples = new int[Math.min(entities.length, SAMPLE_COUNT)];
     int count = 0;
     for (int index = 0; index < samples.length; index++) {
-      readCoordinates(
-          toObject(entities[index * entities.length / samples.length]), coordinates);
+      readCoordinates(toObject(entities[index * entities.length / samples.length]), coordinates);
       if (coordinates[0] != SpatialUpdate.NO_POSITION) {
         samples[count++] = coordinates[0];
       }

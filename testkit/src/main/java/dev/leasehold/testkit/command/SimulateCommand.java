@@ -1,12 +1,12 @@
 package dev.leasehold.testkit.command;
 
-import dev.leasehold.testkit.simulation.SignalSimulation;
-import dev.leasehold.testkit.history.HistoryEvent;
 import ch.qos.logback.classic.Level;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.leasehold.cli.ExtensionCommand;
 import dev.leasehold.cli.OutputOptions;
+import dev.leasehold.testkit.history.HistoryEvent;
 import dev.leasehold.testkit.history.HistoryFile;
+import dev.leasehold.testkit.simulation.SignalSimulation;
 import dev.leasehold.testkit.simulation.SimulatedWorld;
 import dev.leasehold.testkit.simulation.Simulation;
 import java.io.IOException;
@@ -145,12 +145,16 @@ public final class SimulateCommand implements ExtensionCommand {
   }
 
   private void runSeeds() {
-    try (SimulatedWorld world = hasSignals ? SignalSimulation.createWorld() : Simulation.createWorld()) {
+    try (SimulatedWorld world =
+        hasSignals ? SignalSimulation.createWorld() : Simulation.createWorld()) {
       for (int index = nextIndex.getAndIncrement();
           index < seedCount && failedSeeds.size() < MAX_FAILURE_COUNT;
           index = nextIndex.getAndIncrement()) {
         long seed = firstSeed + index;
-        recordResult(hasSignals ? SignalSimulation.runSeed(seed, world, hasMoves, /* hasWalkers= */ true) : Simulation.runSeed(seed, world, getLayout()));
+        recordResult(
+            hasSignals
+                ? SignalSimulation.runSeed(seed, world, hasMoves, /* hasWalkers= */ true)
+                : Simulation.runSeed(seed, world, getLayout()));
       }
     } catch (IOException error) {
       throw new UncheckedIOException(error);

@@ -1,8 +1,5 @@
 package dev.leasehold.testkit.simulation;
 
-import dev.leasehold.testkit.history.TestWorld;
-import dev.leasehold.testkit.history.HistoryEvent;
-import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -15,6 +12,8 @@ import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.Signal;
 import dev.leasehold.protocol.object.WatchRequest;
 import dev.leasehold.protocol.shard.CallKey;
+import dev.leasehold.testkit.history.HistoryEvent;
+import dev.leasehold.testkit.history.TestWorld;
 import dev.leasehold.worker.executor.ExecutorLimits;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,6 +26,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,12 +61,15 @@ public final class SignalSimulation {
 
   /** Compiles the scripts for {@link #runSeed}. */
   public static SimulatedWorld createWorld() {
-    Map<String, String> sources = TestWorld.readSources(SignalSimulation.class, "", List.of("scripts/area.js", "scripts/box.js"));
+    Map<String, String> sources =
+        TestWorld.readSources(
+            SignalSimulation.class, "", List.of("scripts/area.js", "scripts/box.js"));
     return new SimulatedWorld(Collections.nCopies(RELEASE_COUNT, sources));
   }
 
   /** The result's history has only the faults. {@code hasWalkers} adds {@link SimulatedWalkers}. */
-  public static Simulation.Result runSeed(long seed, SimulatedWorld world, boolean movesRanges, boolean hasWalkers) {
+  public static Simulation.Result runSeed(
+      long seed, SimulatedWorld world, boolean movesRanges, boolean hasWalkers) {
     try {
       SignalSimulation simulation = new SignalSimulation(seed, world);
       simulation.runWorkload(seed, movesRanges, hasWalkers);
@@ -77,7 +80,10 @@ public final class SignalSimulation {
           simulation.cluster.getLocalMessageCount(),
           simulation.faultHistory,
           null,
-          violations.isEmpty() ? null : String.join("\n", violations.subList(0, Math.min(violations.size(), MAX_REPORTED_COUNT))));
+          violations.isEmpty()
+              ? null
+              : String.join(
+                  "\n", violations.subList(0, Math.min(violations.size(), MAX_REPORTED_COUNT))));
     } catch (RuntimeException error) {
       return Simulation.Result.ofError(seed, List.of(), error);
     }
@@ -100,7 +106,8 @@ public final class SignalSimulation {
                     new Client(
                         objectIds.get(index / 2), objectIds.get((index / 2 + 1) % OBJECT_COUNT)))
             .toList();
-    SimulatedWalkers walkers = hasWalkers ? new SimulatedWalkers(cluster, seed, violations::add) : null;
+    SimulatedWalkers walkers =
+        hasWalkers ? new SimulatedWalkers(cluster, seed, violations::add) : null;
     FaultInjector faults = new FaultInjector(cluster, faultHistory, () -> {});
     clients.forEach(
         client -> cluster.scheduler.scheduleWhile(40 * Scheduler.MILLISECOND, client::runStep));
@@ -131,13 +138,17 @@ public final class SignalSimulation {
         objectId ->
             queryObject(objectId, "listTokens").forEach(token -> savedTokens.add(token.asText())));
     checkSignalLog();
-    requireThat(revealedTokens.size() >= MIN_TOKEN_COUNT, () -> "only " + revealedTokens.size() + " tokens were revealed");
+    requireThat(
+        revealedTokens.size() >= MIN_TOKEN_COUNT,
+        () -> "only " + revealedTokens.size() + " tokens were revealed");
     for (String token : revealedTokens) {
       requireThat(savedTokens.contains(token), () -> "the lost token " + token + " was revealed");
     }
     for (Client client : clients) {
       JsonNode expected = queryObject(client.objectId, "all");
-      requireThat(client.value.equals(expected), () -> "a view ended with " + client.value + ", expected " + expected);
+      requireThat(
+          client.value.equals(expected),
+          () -> "a view ended with " + client.value + ", expected " + expected);
       requireThat(
           client.value.path("numbers").path(client.subject).asInt() == client.lastNumber,
           () -> "the last signal of " + client.subject + " did not run");
@@ -158,14 +169,18 @@ public final class SignalSimulation {
         continue;
       }
       String[] parts = entry.message().split(" ", 2);
-      requireThat(runs.add(entry.objectId() + " " + parts[1]), () -> "a signal ran twice: " + entry);
+      requireThat(
+          runs.add(entry.objectId() + " " + parts[1]), () -> "a signal ran twice: " + entry);
       incarnations.computeIfAbsent(entry.objectId(), _ -> new Incarnations()).observe(parts[0]);
       if (entry.method().equals("hear")) {
         revealedTokens.add(parts[1]);
         String[] token = parts[1].split(" ", -1);
         int index = Integer.parseInt(token[1]);
-        Integer previous = heardIndexes.put(entry.objectId() + " " + parts[0] + " " + token[0], index);
-        requireThat(previous == null || previous < index, () -> "a signal ran after that of token " + previous + ": " + entry);
+        Integer previous =
+            heardIndexes.put(entry.objectId() + " " + parts[0] + " " + token[0], index);
+        requireThat(
+            previous == null || previous < index,
+            () -> "a signal ran after that of token " + previous + ": " + entry);
       }
     }
   }
@@ -182,7 +197,9 @@ public final class SignalSimulation {
 
     void observe(String incarnation) {
       seen.add(incarnation);
-      requireThat(incarnation.equals(seen.getLast()), () -> "the incarnation " + incarnation + " returned after " + seen.getLast());
+      requireThat(
+          incarnation.equals(seen.getLast()),
+          () -> "the incarnation " + incarnation + " returned after " + seen.getLast());
     }
   }
 
@@ -256,8 +273,12 @@ public final class SignalSimulation {
     }
 
     private void acceptUpdate(SimulatedWatch.Update update, int minCount) {
-      requireThat(update.version() >= version, () -> subject + " got " + update + " after version " + version);
-      requireThat(update.value().path("count").asInt() > minCount, () -> subject + " got " + update + " after " + minCount + " confirmed calls");
+      requireThat(
+          update.version() >= version,
+          () -> subject + " got " + update + " after version " + version);
+      requireThat(
+          update.value().path("count").asInt() > minCount,
+          () -> subject + " got " + update + " after " + minCount + " confirmed calls");
       version = update.version();
       value = update.value();
       incarnations.observe(value.path("incarnation").asText());

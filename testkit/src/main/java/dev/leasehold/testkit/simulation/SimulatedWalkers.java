@@ -147,8 +147,10 @@ final class SimulatedWalkers {
             int number = readNumber(entity, "heading");
             int x = readNumber(entity, "x");
             if (mover == null || number >= mover.path.size() || mover.path.get(number) != x) {
-              violations.accept("%s saw %s where it never was: %s".formatted(id, entityId, entities));
-            } else if (!entities.has(id) || Math.abs(x - readNumber(entities.get(id), "x")) > RADIUS) {
+              violations.accept(
+                  "%s saw %s where it never was: %s".formatted(id, entityId, entities));
+            } else if (!entities.has(id)
+                || Math.abs(x - readNumber(entities.get(id), "x")) > RADIUS) {
               violations.accept("%s saw %s out of its sight: %s".formatted(id, entityId, entities));
             }
           });

@@ -24,18 +24,25 @@ class VolatileFaultTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void keepsGuaranteesUnderFaults(int seed) {
-    assertThat(SignalSimulation.runSeed(seed, world, /* movesRanges= */ false, /* hasWalkers= */ false).failure()).isNull();
+    assertThat(
+            SignalSimulation.runSeed(seed, world, /* movesRanges= */ false, /* hasWalkers= */ false)
+                .failure())
+        .isNull();
   }
 
   @ParameterizedTest
   @MethodSource("listSeeds")
   void keepsGuaranteesUnderFaultsAndRangeMoves(int seed) {
-    assertThat(SignalSimulation.runSeed(seed, world, /* movesRanges= */ true, /* hasWalkers= */ false).failure()).isNull();
+    assertThat(
+            SignalSimulation.runSeed(seed, world, /* movesRanges= */ true, /* hasWalkers= */ false)
+                .failure())
+        .isNull();
   }
 
   @ParameterizedTest
   @CsvSource({"1, false", "2, false", "3, true", "4, true"})
   void keepsGuaranteesOfSpatialViews(int seed, boolean movesRanges) {
-    assertThat(SignalSimulation.runSeed(seed, world, movesRanges, /* hasWalkers= */ true).failure()).isNull();
+    assertThat(SignalSimulation.runSeed(seed, world, movesRanges, /* hasWalkers= */ true).failure())
+        .isNull();
   }
 }

@@ -1,6 +1,5 @@
 package dev.leasehold.worker.executor;
 
-import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.ErrorCode;
@@ -18,6 +17,7 @@ import dev.leasehold.script.view.ViewTooLargeException;
 import dev.leasehold.script.view.ViewValue;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -350,11 +350,16 @@ final class ViewPublisher {
       // With several views, the radius is the same whichever is watched.
       object.frameOffsetMillis =
           FramePhase.computeOffsetMillis(
-              activation.objectId, transition.next(), !neighborIds.isEmpty(), Collections.max(radii.values()), intervalMillis);
+              activation.objectId,
+              transition.next(),
+              !neighborIds.isEmpty(),
+              Collections.max(radii.values()),
+              intervalMillis);
       return SpatialUpdate.CODEC.encode(
           new SpatialUpdate(
               isFrame ? object.frameMillis : clock.getWallTimeMillis() - object.frameOffsetMillis,
- intervalMillis, radius,
+              intervalMillis,
+              radius,
               type.playerAccess().get(view),
               neighborIds,
               changes));

@@ -251,7 +251,8 @@ final class VolatileRunner {
 
   /**
    * Frames fall due at multiples of the interval on the cluster's clock, so that a gateway can
-   * merge those of neighboring zones into one message. They run after the {@link FramePhase}. Missed ones are skipped.
+   * merge those of neighboring zones into one message. They run after the {@link FramePhase}.
+   * Missed ones are skipped.
    */
   private void scheduleFrame(Activation activation, VolatileObject object, int intervalMillis) {
     long nowMillis = clock.getWallTimeMillis() - object.frameOffsetMillis;

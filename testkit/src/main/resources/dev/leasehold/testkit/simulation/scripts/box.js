@@ -5,14 +5,19 @@ export default defineObject({
   init: () => ({ tokens: [] }),
   initVolatile: () => ({ incarnation: String(Math.random()), copied: null, heard: null, numbers: {} }),
   frameIntervalMs: 50,
-  frame(ctx) { ctx.volatile.copied = ctx.state.tokens.at(-1) ?? null; },
+  frame(ctx) {
+    ctx.volatile.copied = ctx.state.tokens.at(-1) ?? null;
+  },
   signals: {
     count(ctx, number) {
       record(ctx, `${ctx.caller} ${number}`);
       if (number <= ctx.volatile.numbers[ctx.caller]) throw new Error("out of order");
       ctx.volatile.numbers[ctx.caller] = number;
     },
-    hear(ctx, token) { record(ctx, token); ctx.volatile.heard = token; },
+    hear(ctx, token) {
+      record(ctx, token);
+      ctx.volatile.heard = token;
+    },
   },
   methods: {
     append(ctx, peer) {
