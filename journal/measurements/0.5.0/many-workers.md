@@ -28,3 +28,8 @@ Commit cd68285d. All three runs held the load, and their final checks found no v
 - **The machines waited.** Worker machines were three quarters idle, and sequencers 45 to 65% busy. A leader's socket threads spent 140 µs on each pair of frames.
 - **1,000 workers held the load,** at twice the target's p99. Even an idle chain took 272 ms there. While the load arrived on cold JVMs, 23 registrations of running workers expired; later 11 more did, ten of them on two machines within 8 s. `WorkerHealth` took a worker's objects 93 times in 8 minutes, mostly on one machine with constant steal.
 - **The zone was not measured.** The import took 130 s beside an idle cluster, bound by the coordinator's four cores, and listing the active objects took another minute. The kill, which had a fixed time, came before the load. Generators now import, and faults can count from the steady state.
+
+## Further questions
+
+4. Which frame period is best in the tunnel, on 200 workers and for the mesh on one shard?
+5. Does the mesh at scale 2 still collapse on four shards, now that gateways refuse calls only for a measured queue?
