@@ -17,12 +17,15 @@ import java.util.stream.Stream;
  *     begins
  * @param usesPartitionKeys whether an ID with a partition key is routed by that key
  * @param emptyShardIds the shards that own no range, in ascending order
+ * @param creationId distinguishes clusters that were created under one cluster ID; 0 in an upgraded
+ *     one
  */
 public record ShardMap(
     long version,
     List<Range> ranges,
     boolean usesPartitionKeys,
-    @Added List<Integer> emptyShardIds) {
+    @Added List<Integer> emptyShardIds,
+    @Added long creationId) {
   /** The exclusive end of the last range. */
   public static final long HASH_LIMIT = 1L << 32;
 
@@ -55,7 +58,7 @@ public record ShardMap(
   }
 
   public ShardMap(long version, List<Range> ranges, boolean usesPartitionKeys) {
-    this(version, ranges, usesPartitionKeys, List.of());
+    this(version, ranges, usesPartitionKeys, List.of(), 0);
   }
 
   private static void checkShardId(int shardId) {
@@ -178,7 +181,8 @@ public record ShardMap(
         version + 1,
         ranges,
         usesPartitionKeys,
-        Stream.concat(emptyShardIds.stream(), Stream.of(shardId)).toList());
+        Stream.concat(emptyShardIds.stream(), Stream.of(shardId)).toList(),
+        creationId);
   }
 
   /** Returns the next version, without a shard that owns no range. */
@@ -191,7 +195,8 @@ public record ShardMap(
         version + 1,
         ranges,
         usesPartitionKeys,
-        emptyShardIds.stream().filter(id -> id != shardId).toList());
+        emptyShardIds.stream().filter(id -> id != shardId).toList(),
+        creationId);
   }
 
   /**
@@ -220,10 +225,15 @@ public record ShardMap(
         version + 1,
         merged,
         usesPartitionKeys,
-        getShardIds().stream().filter(id -> !owners.containsValue(id)).toList());
+        getShardIds().stream().filter(id -> !owners.containsValue(id)).toList(),
+        creationId);
   }
 
   public ShardMap withVersion(long newVersion) {
-    return new ShardMap(newVersion, ranges, usesPartitionKeys, emptyShardIds);
+    return new ShardMap(newVersion, ranges, usesPartitionKeys, emptyShardIds, creationId);
+  }
+
+  public ShardMap withCreationId(long newCreationId) {
+    return new ShardMap(version, ranges, usesPartitionKeys, emptyShardIds, newCreationId);
   }
 }

@@ -168,6 +168,14 @@ public final class ClusterRouter implements AutoCloseable {
     }
   }
 
+  private boolean isOfOtherCreation(ShardMap offered) {
+    ShardMap current = shardMap;
+    return current != null
+        && !current.isProvisional()
+        && !offered.isProvisional()
+        && offered.creationId() != current.creationId();
+  }
+
   public @Nullable String getLeaderAddress(int groupId) {
     Route route = routes[groupId];
     return route == null ? null : route.store().address;
@@ -445,6 +453,7 @@ public final class ClusterRouter implements AutoCloseable {
     private @Nullable Connection connection;
     private LinkMessage.@Nullable ReplicaLocations locations;
     private boolean isAccepted;
+    private @Nullable String loggedRefusal;
 
     /** Includes the pings that were withheld because an earlier one is unanswered. */
     private int unansweredPingCount;
@@ -522,18 +531,26 @@ public final class ClusterRouter implements AutoCloseable {
       }
     }
 
+    /** Logs each cause once, since the connection is opened again several times a second. */
+    private void refuseStore(String cause) {
+      if (!cause.equals(loggedRefusal)) {
+        loggedRefusal = cause;
+        LOGGER.error("Store node {} {}", address, cause);
+      }
+      closeConnection();
+    }
+
     private void acceptWelcome(LinkMessage.Welcome welcome) {
       String expectedClusterId = cluster == null ? welcome.clusterId() : cluster.clusterId();
       if (welcome.protocolVersion() != Frame.PROTOCOL_VERSION
           || !welcome.clusterId().equals(expectedClusterId)) {
-        LOGGER.error(
-            "Store node {} has protocol version {} and cluster ID {}; expected {} and {}",
-            address,
-            welcome.protocolVersion(),
-            welcome.clusterId(),
-            Frame.PROTOCOL_VERSION,
-            expectedClusterId);
-        closeConnection();
+        refuseStore(
+            "has protocol version %d and cluster ID %s; expected %d and %s"
+                .formatted(
+                    welcome.protocolVersion(),
+                    welcome.clusterId(),
+                    Frame.PROTOCOL_VERSION,
+                    expectedClusterId));
         return;
       }
       if (welcome.shardMap().isProvisional() && !acceptsProvisionalMap) {
@@ -541,7 +558,15 @@ public final class ClusterRouter implements AutoCloseable {
         closeConnection();
         return;
       }
+      if (isOfOtherCreation(welcome.shardMap())) {
+        // This process has cached releases and keys under numbers that the new cluster reuses.
+        refuseStore(
+            "belongs to a cluster that was created again under the ID %s; restart this process to join it"
+                .formatted(expectedClusterId));
+        return;
+      }
       isAccepted = true;
+      loggedRefusal = null;
       boolean isFirst = cluster == null;
       cluster = welcome;
       offerShardMap(welcome.shardMap());

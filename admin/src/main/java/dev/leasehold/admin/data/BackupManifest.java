@@ -44,7 +44,7 @@ public record BackupManifest(
               DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES,
               DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
-  @JsonIncludeProperties({"version", "ranges", "usesPartitionKeys", "emptyShardIds"})
+  @JsonIncludeProperties({"version", "ranges", "usesPartitionKeys", "emptyShardIds", "creationId"})
   private interface ShardMapProperties {}
 
   public record FileSummary(long byteCount, String sha256) {}

@@ -10,6 +10,7 @@ import dev.leasehold.store.peer.StoreMember;
 import dev.leasehold.store.replication.ReplicaContext;
 import dev.leasehold.store.shard.state.ShardMetadata;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -111,7 +112,8 @@ final class MembershipWriter {
                       config.shardCount(),
                       membership.getReplicaCount());
                   ShardMap shardMap =
-                      ShardMap.createUniform(config.shardCount(), /* usesPartitionKeys= */ true);
+                      ShardMap.createUniform(config.shardCount(), /* usesPartitionKeys= */ true)
+                          .withCreationId(new SecureRandom().nextInt(1, Integer.MAX_VALUE));
                   directory.createCluster(
                       members,
                       shardMap,
