@@ -69,6 +69,28 @@ round trip, stalls that look like retransmissions, and the processor time that i
 In the same 9 minutes on virtual machines, three of four shards and the control group moved once each. On 8 shards at three times the mesh's load, one group
 still moved three times in 160 s, twice to the same node, and the last move preceded a collapse. The log does not say which figure caused it.
 
+Packet loss and steal time do rise with a leader's load, though: the tunnel dropped packets of busy machines, and an idle vCPU has no time to lose. A node cannot tell that from its own figures, but its successor can. If that shows
+the same kind of symptom at once, it stays (`SlownessHistory`). Latency and throttling still move a leader every time. The log now names each node's figures. Only unit tests show this; it has not run on noisy hosts.
+Its cost: a successor whose own link begins to lose packets within 10 s of such a transfer stays too.
+
+## A hot object's successor
+
+The auction house takes about two thirds of an executor, and its successor had a full share of other objects. The planner now lowers that executor's level until the house fits at 1.6 times its load, a guess for its backlog and cold script.
+The successor keeps at least a fifth of its objects, so that the runtime's code stays compiled, and all reserves together take at most 6% of the executors: in a small cluster the others could not take the load.
+
+| Rejected, without being built | Why |
+|---|---|
+| Running sampled calls on the standby's copy, to compile the script | A standby runs nothing, by the design's rule. It would also need a second copy, since the tail must apply to an unchanged one |
+| Moving the object to its successor and back | Each move would cause the cold period that a failure only may cause |
+| A reserve that depends on the cluster's load | The successor would shed and fill whenever the load crosses the threshold |
+
+The first version refilled the successor with 559 objects after 38 s: its few objects give a poor estimate of their load. It now asks for objects only far below its target.
+
+## Workers that are slow only under load
+
+With 1,000 workers on virtual machines, objects were taken from a worker 93 times in 8 minutes, 57 times on one host with constant steal time. An empty worker answers its probes in time, so it got objects again after 10 s.
+After a moderate delay it now waits 150 s, doubling. That is shown in the simulator only.
+
 ## Faults
 
 One run each, on a machine that other tests shared.
@@ -88,9 +110,8 @@ executor instead of two. Three of six drained in 8.9 s, and the longest call too
 
 ## What remains
 
-- **A leader can still oscillate** on overloaded virtual machines.
 - **Adding workers misses its target** of 250 ms on that machine, and was not measured at full size. Neither were a restart or a cold start, for which the compilers are the limit.
 - Packet loss was only emulated, by delaying 5% of a proxy's reads for 200 ms.
-- A hot object's successor is not kept light, so it is overloaded for seconds after that object's failover.
+- A hot object's successor has not compiled that object's script.
 - Leaders of different shards plan the same executors without knowing of each other.
 - A group is a star around one peer. Chains, cliques and partition keys form none.

@@ -1,5 +1,10 @@
 package dev.leasehold.benchmark;
 
+import java.util.stream.Collectors;
+import java.util.function.Supplier;
+import java.util.Map;
+import java.util.HashSet;
+import java.util.Set;
 import dev.leasehold.admin.concurrent.TaskGroup;
 import dev.leasehold.benchmark.access.TargetCluster;
 import dev.leasehold.benchmark.load.RecoveryMeter;
@@ -11,24 +16,26 @@ import java.util.LongSummaryStatistics;
 
 /** Plans the phases that add and remove workers. */
 record ResizePlans(TargetCluster cluster) {
-  /** Objects are even once no worker has less than this fraction of the mean. */
+  /** Objects are even once no added worker has less than this fraction of the mean. */
   private static final double MIN_EVEN_FRACTION = 2.0 / 3;
 
   private static final Duration EVEN_TIMEOUT = Duration.ofSeconds(90);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
-  PhasePlan planScaleOut() {
+  /** {@code findHotWorker} names the worker that the planner keeps free of other objects. */
+  PhasePlan planScaleOut(Supplier<String> findHotWorker) {
     return new PhasePlan(
         statistics -> {
           RecoveryMeter meter = statistics.getRecoveryMeter();
           int addedCount = cluster.listWorkers().size();
           meter.markSignal(addedCount + " new workers", System.nanoTime());
+          Set<String> addedNames = new HashSet<>();
           for (int count = 0; count < addedCount; count++) {
-            cluster.getLocalCluster().addNode(NodeRole.WORKER);
+            addedNames.add(cluster.getLocalCluster().addNode(NodeRole.WORKER).name());
           }
           cluster.restartMissingNodes();
           meter.markAvailable("ready", System.nanoTime());
-          boolean isEven = Polling.waitUntil(EVEN_TIMEOUT, POLL_INTERVAL, this::areObjectsEven);
+          boolean isEven = Polling.waitUntil(EVEN_TIMEOUT, POLL_INTERVAL, () -> areObjectsEven(addedNames, findHotWorker));
           meter.markPart(isEven ? "even" : "NOT even", System.nanoTime());
         });
   }
@@ -50,12 +57,20 @@ record ResizePlans(TargetCluster cluster) {
         _ -> cluster.restartMissingNodes());
   }
 
-  private boolean areObjectsEven() {
-    LongSummaryStatistics counts =
+  private boolean areObjectsEven(Set<String> addedNames, Supplier<String> findHotWorker) {
+    Map<String, Long> counts =
         cluster.getApi().listWorkerStatuses().stream()
-            .mapToLong(node -> node.path("activeObjectCount").longValue())
-            .summaryStatistics();
-    return counts.getCount() == cluster.listWorkers().size()
-        && counts.getMin() >= MIN_EVEN_FRACTION * counts.getAverage();
+            .collect(
+                Collectors.toMap(
+                    node -> node.path("name").asText(),
+                    node -> node.path("activeObjectCount").longValue()));
+    double meanCount = counts.values().stream().collect(Collectors.averagingLong(count -> count));
+    List<String> lightNames =
+        addedNames.stream()
+            .filter(name -> counts.getOrDefault(name, 0L) < MIN_EVEN_FRACTION * meanCount)
+            .toList();
+    return counts.size() == cluster.listWorkers().size()
+        && (lightNames.isEmpty()
+            || (lightNames.size() == 1 && lightNames.getFirst().equals(findHotWorker.get())));
   }
 }
