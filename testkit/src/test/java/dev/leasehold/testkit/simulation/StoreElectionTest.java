@@ -60,6 +60,31 @@ class StoreElectionTest {
     assertLeasesUnchanged();
   }
 
+  @Test
+  void newLeaderEndsTheLeasesWhoseRevocationOrGrantWasLost() {
+    List<String> objectIds = List.of("counter/0", "counter/1");
+    objectIds.forEach(id -> cluster.sendRequest(0, new ShardRequest.MoveObject(id, "worker-2")));
+    cluster.runFor(Duration.ofMillis(300));
+    SimulatedGroup shard = cluster.shards.getFirst();
+    String leaderName = shard.findLeaderName();
+    cluster.network.block(List.of(new SimulatedNetwork.Direction(leaderName, "worker-2")));
+    // Lifting a quarantine revokes the lease. The second object then gets a new one.
+    objectIds.forEach(id -> cluster.sendRequest(0, new ShardRequest.SetQuarantine(id, null)));
+    cluster.sendRequest(0, new ShardRequest.MoveObject("counter/1", "worker-2"));
+    assertThat(cluster.readWorkerCounter("leasehold.leases.revoked")).isZero();
+
+    shard.restrictLeaders(name -> !name.equals(leaderName));
+    shard.deposeLeader(1);
+    cluster.runFor(Duration.ofMillis(500));
+
+    assertThat(cluster.readWorkerCounter("leasehold.leases.revoked")).isEqualTo(2);
+    awaitSuccesses(submitCalls());
+    ShardResponse.Status status =
+        (ShardResponse.Status) cluster.sendRequest(0, new ShardRequest.GetStatus());
+    assertThat(status.rejectedRecordCount()).isZero();
+    assertThat(status.expiredRegistrationCount()).isZero();
+  }
+
   private List<CompletableFuture<ObjectReply>> submitCalls() {
     return IntStream.range(0, 6)
         .mapToObj(
