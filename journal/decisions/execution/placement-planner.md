@@ -73,6 +73,10 @@ Packet loss and steal time do rise with a leader's load, though: the tunnel drop
 the same kind of symptom at once, it stays (`SlownessHistory`). Latency and throttling still move a leader every time. The log now names each node's figures. Only unit tests show this; it has not run on noisy hosts.
 Its cost: a successor whose own link begins to lose packets within 10 s of such a transfer stays too.
 
+In a zone's loss on virtual machines, the follower with 64% steal time won the election against one with 38%, and handed over 0.9 s later, so the wait for the dead workers' leases began again: 4.3 s instead of 0.5 on the other shards.
+Such transfers now wait for the recovery. A follower that has granted a pre-vote also postpones its own candidacy by 80 ms, since the tie-break by name could otherwise undo the ranking; that this happened there is a guess.
+The follower with the longer log still wins, whatever its rank. A new leader cannot expire the workers that died with the old one sooner than after 1 s: closed connections do not prove that the old leader has stopped renewing.
+
 ## A hot object's successor
 
 The auction house takes about two thirds of an executor, and its successor had a full share of other objects. The planner now lowers that executor's level until the house fits at 1.6 times its load, a guess for its backlog and cold script.

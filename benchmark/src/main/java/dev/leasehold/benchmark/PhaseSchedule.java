@@ -144,7 +144,10 @@ record PhaseSchedule(
               Zones.listNodesInZoneOf(cluster.getLocalCluster(), injector.selectLeader()),
               Failure.KILL);
       case SCALE_OUT ->
-          runFault(fault, options.faultDuration(), new ResizePlans(cluster).planScaleOut(this::findHotWorker));
+          runFault(
+              fault,
+              options.faultDuration(),
+              new ResizePlans(cluster).planScaleOut(this::findHotWorker));
       case SCALE_IN ->
           runFault(fault, options.faultDuration(), new ResizePlans(cluster).planScaleIn());
       case SHARD_ADD ->

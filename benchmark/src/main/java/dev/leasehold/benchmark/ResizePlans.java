@@ -1,18 +1,17 @@
 package dev.leasehold.benchmark;
 
-import java.util.stream.Collectors;
-import java.util.function.Supplier;
-import java.util.Map;
-import java.util.HashSet;
-import java.util.Set;
 import dev.leasehold.admin.concurrent.TaskGroup;
 import dev.leasehold.benchmark.access.TargetCluster;
 import dev.leasehold.benchmark.load.RecoveryMeter;
 import dev.leasehold.protocol.control.NodeRole;
 import dev.leasehold.transport.machine.Polling;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
-import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** Plans the phases that add and remove workers. */
 record ResizePlans(TargetCluster cluster) {
@@ -35,7 +34,9 @@ record ResizePlans(TargetCluster cluster) {
           }
           cluster.restartMissingNodes();
           meter.markAvailable("ready", System.nanoTime());
-          boolean isEven = Polling.waitUntil(EVEN_TIMEOUT, POLL_INTERVAL, () -> areObjectsEven(addedNames, findHotWorker));
+          boolean isEven =
+              Polling.waitUntil(
+                  EVEN_TIMEOUT, POLL_INTERVAL, () -> areObjectsEven(addedNames, findHotWorker));
           meter.markPart(isEven ? "even" : "NOT even", System.nanoTime());
         });
   }

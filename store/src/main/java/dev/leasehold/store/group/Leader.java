@@ -10,6 +10,11 @@ public interface Leader {
   /** Returns the handler for a new link. */
   LinkHandler acceptLink(Link link);
 
+  /** Returns whether a transfer would restart the recovery from an election. Thread-safe. */
+  default boolean isRecovering() {
+    return false;
+  }
+
   /** Ends the term. Its links are closed without {@link LinkHandler#onClosed}. */
   void stop();
 

@@ -188,10 +188,11 @@ final class ReplicaReconciler {
     SlownessHistory history =
         slownessHistories.computeIfAbsent(groupId, _ -> new SlownessHistory());
     history.recordRound(status.term(), policy.hasAnyNodeResigned(), nowNanos);
-    if (transfer != null
-        && transfer.reason() == LeaderPolicy.Reason.SPEED
-        && history.isCausedByLoad(requireNonNull(policy.findSymptom(localNode)), nowNanos)) {
-      transfer = null;
+    if (transfer != null && mayWait(transfer, policy, localNode)) {
+      boolean isCausedByLoad =
+          transfer.reason() == LeaderPolicy.Reason.SPEED
+              && history.isCausedByLoad(requireNonNull(policy.findSymptom(localNode)), nowNanos);
+      transfer = isCausedByLoad || leader.isRecovering() ? null : transfer;
     }
     // A transfer would make a learner's copy start again, which balance does not justify.
     boolean isAddingVoter =
@@ -234,6 +235,14 @@ final class ReplicaReconciler {
     } else if (!next.equals(status.configuration())) {
       leader.changeConfiguration(next);
     }
+  }
+
+  /** Returns whether the group is served without {@code transfer}, if more slowly. */
+  private static boolean mayWait(
+      LeaderPolicy.Transfer transfer, LeaderPolicy policy, NodeStatus localNode) {
+    return transfer.reason().isOptional()
+        || (transfer.reason() == LeaderPolicy.Reason.SPEED
+            && requireNonNull(policy.findSymptom(localNode)).onsetNanos > 0);
   }
 
   private ConfigurationPlanner createPlanner(NodeStatus localNode, ReplicaStatus status) {

@@ -40,6 +40,10 @@ final class Elections {
   private static final int SYNCS_PER_VOTE = 4;
 
   private static final long TIE_BREAK_NANOS = 300_000_000L;
+
+  /** A supported candidate needs this long for its first votes on a busy machine. */
+  private static final long CANDIDATE_LEAD_NANOS = 80_000_000L;
+
   private static final PingRequest PROBE = PingRequest.newBuilder().setSendTimestamp(0).build();
   private static final ErrorResponse INCOMPLETE_LOG =
       PeerTransport.createError(
@@ -74,6 +78,9 @@ final class Elections {
 
   /** Until this time, the replica leaves the election to a peer. Used on {@link #executor}. */
   private long deferUntilNanos = System.nanoTime() - TIE_BREAK_NANOS;
+
+  /** Until this time, the replica starts no election, because it has supported another one. */
+  private volatile long postponeUntilNanos = System.nanoTime() - TIE_BREAK_NANOS;
 
   Elections(
       int groupId, ReplicaContext context, NodeImpl node, Supplier<List<String>> candidateRanking) {
@@ -152,6 +159,9 @@ final class Elections {
     if (!isLeaderless()) {
       leaderlessCheckCount = 0;
       splitVoteTimeout = SPLIT_VOTE_TIMEOUT;
+      return;
+    }
+    if (System.nanoTime() - postponeUntilNanos < 0) {
       return;
     }
     long overdueCount = leaderlessCheckCount++ - computeRank();
@@ -265,6 +275,10 @@ final class Elections {
     // update that log, so the request gets the name of a listed one; nothing else depends on it.
     String listedId = node.getCurrentConf().getPeers().getFirst().toString();
     Message response = node.handlePreVoteRequest(request.toBuilder().setServerId(listedId).build());
+    // A later candidacy could win the tie below against a better candidate.
+    if (isGranted(response) && System.nanoTime() - postponeUntilNanos > TIE_BREAK_NANOS) {
+      postponeUntilNanos = System.nanoTime() + CANDIDATE_LEAD_NANOS;
+    }
     // Two replicas that grant each other's pre-votes would split the vote, so the higher name
     // withdraws. It does so at most half of the time, in case the peer cannot receive.
     if (isGranted(response)

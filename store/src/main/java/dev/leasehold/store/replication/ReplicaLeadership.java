@@ -88,6 +88,10 @@ public final class ReplicaLeadership {
     return isDiskSlow;
   }
 
+  public boolean isRecovering() {
+    return host.isRecovering();
+  }
+
   /** Sets the order in which nodes start elections and are chosen as successors. */
   public void setCandidateRanking(List<String> nodeNames) {
     candidateRanking = nodeNames;

@@ -61,6 +61,24 @@ class StoreElectionTest {
   }
 
   @Test
+  void recoveryLastsUntilTheWorkersOfThePreviousTermHaveAttachedOrWereReplaced() {
+    SimulatedGroup shard = cluster.shards.getFirst();
+    shard.deposeLeader(1);
+    cluster.runFor(Duration.ofMillis(300));
+    assertThat(shard.getLeaderHost().isRecovering()).isFalse();
+
+    cluster.sendRequest(0, new ShardRequest.MoveObject("counter/0", "worker-2"));
+    cluster.killNode(shard.findLeaderName());
+    cluster.killNode("worker-2");
+    shard.deposeLeader(1);
+    cluster.runFor(Duration.ofMillis(1_500));
+    assertThat(shard.getLeaderHost().isRecovering()).isTrue();
+
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(shard.getLeaderHost().isRecovering()).isFalse();
+  }
+
+  @Test
   void newLeaderEndsTheLeasesWhoseRevocationOrGrantWasLost() {
     List<String> objectIds = List.of("counter/0", "counter/1");
     objectIds.forEach(id -> cluster.sendRequest(0, new ShardRequest.MoveObject(id, "worker-2")));

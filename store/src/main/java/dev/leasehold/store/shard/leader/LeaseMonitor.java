@@ -47,6 +47,9 @@ final class LeaseMonitor {
    */
   private static final long DETACHED_TIMEOUT_NANOS = 10_000_000_000L;
 
+  /** A worker that keeps failing must not keep the leadership on this node. */
+  private static final long MAX_RECOVERY_NANOS = 6_000_000_000L;
+
   private final LeaderTerm term;
   private final ShardState state;
   private final ReplicatedLog log;
@@ -58,6 +61,9 @@ final class LeaseMonitor {
   // Socket threads read these two.
   private final Map<Long, LeaseTimer> timers = new ConcurrentHashMap<>();
   private volatile @Nullable Confirmation confirmation;
+
+  private final long recoveryDeadlineNanos;
+  private volatile boolean isRecovering;
 
   private int openRoundCount;
   private long lastCheckNanos;
@@ -89,6 +95,8 @@ final class LeaseMonitor {
     lastCheckNanos = term.loop.getNanoTime();
     partitionGraceEndNanos = lastCheckNanos;
     handoverEndNanos = lastCheckNanos + HANDOVER_NANOS;
+    recoveryDeadlineNanos = lastCheckNanos + MAX_RECOVERY_NANOS;
+    isRecovering = !state.registrations.isEmpty();
     term.scheduleRepeating(CHECK_INTERVAL_MILLIS, this::checkLeases);
     term.scheduleRepeating(
         CONFIRMATION_INTERVAL_MILLIS,
@@ -127,6 +135,14 @@ final class LeaseMonitor {
             checkLeases();
           });
     }
+  }
+
+  /**
+   * Returns whether executors of the previous term have neither attached nor been replaced. The
+   * next leader would wait {@link #HANDOVER_NANOS} for them again. Callable from any thread.
+   */
+  boolean isRecovering() {
+    return isRecovering;
   }
 
   void removeTimer(Registration registration) {
@@ -251,6 +267,12 @@ final class LeaseMonitor {
   private void checkLeases() {
     long now = term.loop.getNanoTime();
     List<Registration> suspects = advanceTimers(now);
+    if (isRecovering) {
+      isRecovering =
+          now - recoveryDeadlineNanos < 0
+              && (failovers.isInProgress()
+                  || timers.values().stream().anyMatch(timer -> timer.getDetachedNanos() > 0));
+    }
     if (!suspects.isEmpty()
         && areMostWorkers(timer -> timer.isDisconnected() || timer.isLate(), 1)) {
       partitionGraceEndNanos = now + LeaseTimer.MIN_TIMEOUT_NANOS;
