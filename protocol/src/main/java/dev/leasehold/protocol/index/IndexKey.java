@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes one key, a list of JSON scalars, so that unsigned byte order is the order of keys: part
- * by part, with null before false, true, numbers and strings. Strings are ordered by code point.
+ * by part, with null before false, true, numbers and strings. Strings are ordered by UTF-16 code
+ * unit, as by JavaScript's {@code <}.
  *
  * <p>An <b>entry</b> is a key, a zero byte and an object ID. No part begins with a zero byte, and
  * no ID contains one.
@@ -29,6 +30,9 @@ public final class IndexKey {
   private static final int NUMBER = 4;
   private static final int STRING = 5;
 
+  /** Precedes the two bytes of a code unit from this value on. */
+  private static final int WIDE_UNIT = 0x80;
+
   private IndexKey() {}
 
   /** Takes null, a {@code Boolean}, a finite {@code Number} or a {@code String}. */
@@ -44,17 +48,28 @@ public final class IndexKey {
       }
       case String text -> {
         output.writeByte(STRING);
-        for (byte next : text.getBytes(UTF_8)) {
-          output.writeByte(next);
-          if (next == 0) {
-            output.writeByte(ESCAPE);
-          }
+        for (int index = 0; index < text.length(); index++) {
+          writeCodeUnit(output, text.charAt(index));
         }
         output.writeByte(0);
       }
       default ->
           throw new IllegalArgumentException(
               "A key's part must be null, a boolean, a finite number or a string, but is " + part);
+    }
+  }
+
+  /** No charset of the JDK keeps both the order of code units and unpaired surrogates. */
+  private static void writeCodeUnit(ByteWriter output, char unit) {
+    if (unit == 0) {
+      output.writeByte(0);
+      output.writeByte(ESCAPE);
+    } else if (unit < WIDE_UNIT) {
+      output.writeByte(unit);
+    } else {
+      output.writeByte(WIDE_UNIT);
+      output.writeByte(unit >>> Byte.SIZE);
+      output.writeByte(unit);
     }
   }
 
@@ -105,14 +120,14 @@ public final class IndexKey {
   }
 
   private static String readString(ByteBuffer input) {
-    ByteWriter text = new ByteWriter();
+    StringBuilder text = new StringBuilder();
     for (byte next = input.get();
         next != 0 || input.get(input.position()) == (byte) ESCAPE;
         next = input.get()) {
-      text.writeByte(next);
+      text.append(next == (byte) WIDE_UNIT ? input.getChar() : (char) next);
       input.position(input.position() + (next == 0 ? 1 : 0));
     }
-    return new String(text.getBuffer(), 0, text.size(), UTF_8);
+    return text.toString();
   }
 
   /** Returns the object ID at the end of {@code entry}, which may have any prefix. */

@@ -33,8 +33,10 @@ class IndexKeyTest {
           List.of("a\0"),
           List.of("a\0b"),
           List.of("ab"),
-          List.of("\uFFFD"),
-          List.of("\uD83D\uDE00"));
+          List.of("\u0100"),
+          List.of("\uD83D"),
+          List.of("\uD83D\uDE00"),
+          List.of("\uFFFD"));
 
   private static byte[] encodeEntry(List<?> key, String objectId) {
     byte[] bytes = IndexKey.encodeKey(key);
@@ -66,7 +68,7 @@ class IndexKeyTest {
       IndexQuery query =
           IndexQuery.create(
               "orc",
-              new IndexManifest("any", 1),
+              new IndexManifest("any", 1, 1),
               new IndexQuery.Options(prefix, null, null, false, 1, null));
       for (List<Object> key : ASCENDING_KEYS) {
         byte[] entry = encodeEntry(key, "orc/1");

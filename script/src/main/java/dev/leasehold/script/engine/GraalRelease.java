@@ -222,7 +222,14 @@ final class GraalRelease implements LoadedRelease {
         if (typePath.matches() && definitions.contains(definition)) {
           // Instances intern their type's name too, so a lookup compares no characters.
           String name = typePath.group(1).intern();
-          types.put(name, new ObjectType(realm, name, path, definition, mode == Mode.VALIDATED));
+          types.put(
+              name,
+              new ObjectType(
+                  realm,
+                  name,
+                  path,
+                  definition,
+                  mode == Mode.VALIDATED ? new IndexFingerprints(realm, release) : null));
         } else if (typePath.matches()) {
           errors.add(
               new ReleaseError(

@@ -62,8 +62,13 @@ final class ObjectType {
     }
   }
 
-  /** Only the manifest of a validation {@code needsIndexIds}; all later loads use that one. */
-  ObjectType(Realm realm, String name, String path, Object definition, boolean needsIndexIds) {
+  /** Without {@code fingerprints}, the manifest lists no index; steps use the release's own. */
+  ObjectType(
+      Realm realm,
+      String name,
+      String path,
+      Object definition,
+      @Nullable IndexFingerprints fingerprints) {
     this.path = path;
     Function<String, Object> properties =
         key -> Values.getProperty(definition, new PropertyKey(key));
@@ -84,18 +89,17 @@ final class ObjectType {
     indexes = List.copyOf(indexFunctions.values());
     List<IndexManifest> indexManifests = new ArrayList<>();
     EntryPoint migration = migrations.get(Integer.toString(stateVersion));
-    indexFunctions.forEach(
-        (indexName, index) ->
-            indexManifests.add(
-                new IndexManifest(
-                    indexName,
-                    needsIndexIds
-                        ? IndexFingerprint.computeId(
-                            realm,
-                            name + "." + indexName + "@" + stateVersion,
-                            index.function(),
-                            migration == null ? null : migration.function())
-                        : 0)));
+    if (fingerprints != null) {
+      indexFunctions.forEach(
+          (indexName, index) ->
+              indexManifests.add(
+                  fingerprints.describeIndex(
+                      name,
+                      indexName,
+                      index.function(),
+                      stateVersion,
+                      migration == null ? null : migration.function())));
+    }
     Map<String, PlayerAccess> playerAccess = new LinkedHashMap<>();
     Values.getProperties(properties.apply("playerAccess"))
         .forEach(

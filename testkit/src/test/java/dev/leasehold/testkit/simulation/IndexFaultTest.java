@@ -2,7 +2,6 @@ package dev.leasehold.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Runs {@link IndexSimulation}; {@code -Dleasehold.indexSeeds=N} runs more seeds. */
@@ -11,14 +10,8 @@ class IndexFaultTest {
 
   @Test
   void indexEqualsStateAndBulkSendsArriveOnce() {
-    try (SimulatedWorld world = IndexSimulation.createWorld()) {
-      int pageCount =
-          IntStream.rangeClosed(1, SEED_COUNT)
-              .map(seed -> IndexSimulation.runSeed(seed, world))
-              .sum();
-      assertThat(pageCount)
-          .as("pages that were checked during faults")
-          .isGreaterThan(10 * SEED_COUNT);
-    }
+    assertThat(IndexSimulation.runSeeds(SEED_COUNT))
+        .as("pages that were checked during faults")
+        .isGreaterThan(10 * SEED_COUNT);
   }
 }

@@ -75,7 +75,7 @@ final class IndexSimulation {
     moves = new SimulatedMoves(cluster, random.nextLong());
   }
 
-  static SimulatedWorld createWorld() {
+  private static SimulatedWorld createWorld() {
     return new SimulatedWorld(
         IntStream.range(0, FACTORS.size()).mapToObj(IndexSimulation::createSources).toList());
   }
@@ -124,8 +124,14 @@ final class IndexSimulation {
             .formatted(FACTORS.get(releaseIndex)));
   }
 
-  /** Returns the number of pages that were checked during the faults. */
-  static int runSeed(long seed, SimulatedWorld world) {
+  /** Runs the seeds from 1 on, and returns the number of pages that were checked during faults. */
+  static int runSeeds(int seedCount) {
+    try (SimulatedWorld world = createWorld()) {
+      return IntStream.rangeClosed(1, seedCount).map(seed -> runSeed(seed, world)).sum();
+    }
+  }
+
+  private static int runSeed(long seed, SimulatedWorld world) {
     IndexSimulation simulation = new IndexSimulation(seed, world);
     simulation.runWithFaults();
     int pageCount = simulation.checkedPageCount;
@@ -133,6 +139,7 @@ final class IndexSimulation {
     if (!simulation.violations.isEmpty()) {
       throw new IllegalStateException("Seed " + seed + ": " + simulation.violations.getFirst());
     }
+    simulation.moves.checkCleanup();
     return pageCount;
   }
 
@@ -268,7 +275,6 @@ final class IndexSimulation {
     require(
         cluster.listObjects(ShardRequest.ObjectFilter.QUARANTINED).isEmpty(),
         "an object is quarantined");
-    moves.checkCleanup();
   }
 
   private void checkMail(String id, JsonNode mail) {

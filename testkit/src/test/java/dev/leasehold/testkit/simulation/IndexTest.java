@@ -11,11 +11,13 @@ import dev.leasehold.protocol.object.ObjectRequest;
 import dev.leasehold.protocol.shard.GatewayMessage;
 import dev.leasehold.protocol.shard.Quarantine;
 import dev.leasehold.protocol.shard.ShardRequest;
+import dev.leasehold.script.ScriptEngine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -24,6 +26,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Indexes and {@code ctx.find} through deployments, edits, imports, quarantines and failovers. */
 class IndexTest extends ScriptedClusterTestBase {
   private static final String BY_HP = "byHp: (state) => [state.zone, state.hp]";
+
+  private static final String MIGRATION =
+      "stateVersion: 2, migrations: { 2(state) { state.hp *= 10; } },";
 
   IndexTest() {
     super(createScript("", "indexes: { " + BY_HP + " },"));
@@ -192,16 +197,78 @@ class IndexTest extends ScriptedClusterTestBase {
   }
 
   @Test
-  void refusesToAnswerWhileAMigrationWaits() {
+  void objectWhoseMigrationWaitsKeepsTheKeyOfItsState() {
     createBoxes();
     CompletableFuture<ObjectReply> sleep = submitCall("box/c", "setAfterSleep", "[8000,{'hp':4}]");
     cluster.runFor(Duration.ofMillis(100));
+    deployScript(createScript("", MIGRATION + "indexes: { " + BY_HP + " },"));
+    assertThat(find("byHp", "{}")).isEqualTo("'b=7,-25 a=7,300 c=8,1'");
+    cluster.waitFor(sleep);
+    assertThat(find("byHp", "{}")).isEqualTo("'b=7,-25 a=7,300 c=8,40'");
+  }
+
+  @Test
+  void editThatRepairsAFailedMigrationRestoresTheKey() {
+    createBoxes();
+    long version =
+        ((ObjectReply.Success) cluster.waitFor(submitCall("box/c", "set", "{}"))).version();
     deployScript(
         createScript(
             "",
-            "stateVersion: 2, migrations: { 2(state) { state.hp *= 10; } }, indexes: { "
+            "stateVersion: 2, migrations: { 2(state) { if (state.hp === 1) throw new Error(); } }, indexes: { "
                 + BY_HP
                 + " },"));
+    assertThat(find("byHp", "{}")).isEqualTo("'b=7,-2.5 a=7,30'");
+    assertThat(
+            cluster.waitFor(
+                cluster.submitRequest(
+                    "box/c",
+                    GatewayMessage.CallMode.WRITE,
+                    new ObjectRequest.Edit(version, "{\"zone\":9}".getBytes(UTF_8), 2))))
+        .isInstanceOf(ObjectReply.Success.class);
+    assertThat(find("byHp", "{}")).isEqualTo("'b=7,-2.5 a=7,30 c=9,'");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      textBlock =
+          """
+          const factor = %d; # factor # true
+          const scales = new Map([["hp", [{ factor: %d }]]]); # scales.get("hp")[0].factor # true
+          const createScale = (factor) => () => factor; const scale = createScale(%d); # Math.abs(scale()) # true
+          globalThis.FACTOR = %d; # globalThis.FACTOR # false
+          const base = %d; class Rules { factor = base; } # new Rules().factor # false
+          const key = {}; const factors = new WeakMap([[key, %d]]); # factors.get(key) # false
+          const factors = new Int32Array([0, 1, 2, 3]).subarray(%d); # factors[0] # false
+          const factor = new Number(%d); # factor # false
+          """)
+  void idChangesWithEveryValueThatTheFunctionReads(
+      String declarations, String factor, boolean isExact) {
+    BiFunction<Integer, String, Long> computeId =
+        (value, comment) ->
+            ScriptEngine.validate(
+                    Map.of(
+                        "scripts/box.js",
+                        createScript(
+                            declarations.formatted(value) + comment,
+                            "indexes: { scaled: (state) => state.hp * " + factor + " },")))
+                .types()
+                .getFirst()
+                .indexes()
+                .getFirst()
+                .id();
+    long id = computeId.apply(2, "");
+    assertThat(computeId.apply(3, "")).isNotEqualTo(id);
+    assertThat(computeId.apply(2, "// Changes no key.") == id).isEqualTo(isExact);
+  }
+
+  @Test
+  void changedIndexDoesNotAnswerWhileAMigrationWaits() {
+    createBoxes();
+    CompletableFuture<ObjectReply> sleep = submitCall("box/c", "setAfterSleep", "[8000,{'hp':4}]");
+    cluster.runFor(Duration.ofMillis(100));
+    deployScript(createScript("", MIGRATION + "indexes: { byHp: ({ zone, hp }) => [zone, hp] },"));
     assertThat(find("byHp", "{}")).isEqualTo("'index_building'");
     cluster.waitFor(sleep);
     assertThat(find("byHp", "{}")).isEqualTo("'b=7,-25 a=7,300 c=8,40'");

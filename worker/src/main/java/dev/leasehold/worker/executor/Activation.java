@@ -470,6 +470,10 @@ final class Activation extends SchedulerEntry {
         && !(isAwaitingMigration() && canMigrate());
   }
 
+  boolean isBindingOutdated() {
+    return isBindingOutdated;
+  }
+
   /** Makes the next turn choose a release first. */
   void invalidateBinding() {
     isBindingOutdated = true;

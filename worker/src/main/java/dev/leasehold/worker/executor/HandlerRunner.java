@@ -12,6 +12,9 @@ import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.control.ScriptLogEntry;
 import dev.leasehold.protocol.index.IndexKeys;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
+import dev.leasehold.protocol.release.IndexManifest;
+import dev.leasehold.protocol.release.Release;
+import dev.leasehold.protocol.release.TypeManifest;
 import dev.leasehold.script.CallPreview;
 import dev.leasehold.script.HandlerKind;
 import dev.leasehold.script.Invocation;
@@ -325,15 +328,43 @@ final class HandlerRunner {
     byte[] keys;
     if (!activation.exists() || type == null || type.manifest.indexes().isEmpty()) {
       keys = IndexKeys.NONE;
-    } else if (activation.getBlockingFailure() != null
-        || activation.getScript().getStateVersion() != type.manifest.stateVersion()) {
-      keys = IndexKeys.createPlaceholders(type.manifest.indexes());
+    } else if (activation.getBlockingFailure() != null) {
+      // An edit may end the block. Without keys, the index is incomplete until that is known.
+      keys =
+          activation.isBindingOutdated()
+              ? IndexKeys.NONE
+              : IndexKeys.createPlaceholders(listIndexes(activation, type));
+    } else if (activation.getScript().getStateVersion() != type.manifest.stateVersion()) {
+      keys = IndexKeys.NONE;
     } else {
       host.beginStep(type.indexContext, false);
       currentHandlerId = 0;
-      keys = activation.getScript().computeIndexKeys(type.scripts, type.manifest.indexes(), host);
+      keys =
+          activation
+              .getScript()
+              .computeIndexKeys(type.scripts, listIndexes(activation, type), host);
     }
     IndexKeyState.getOrCreate(activation).setKeys(keys);
+  }
+
+  /**
+   * While its migration waits, an object shows its old state. A function that the active release
+   * has left unchanged gives the key of that state, so the object need not delay the new index.
+   */
+  private List<IndexManifest> listIndexes(Activation activation, TypeBinding type) {
+    Release active = activation.isAwaitingMigration() ? releases.findActiveRelease() : null;
+    TypeManifest next = active == null ? null : active.manifest().findType(type.manifest.name());
+    if (next == null) {
+      return type.manifest.indexes();
+    }
+    return type.manifest.indexes().stream()
+        .map(
+            index ->
+                next.indexes().stream()
+                    .filter(later -> later.functionId() == index.functionId())
+                    .findFirst()
+                    .orElse(index))
+        .toList();
   }
 
   /** Logs an error that belongs to no handler under the name {@code function}. */

@@ -475,6 +475,10 @@ final class TurnRunner {
     }
     if (failure == null) {
       activation.adoptRelease();
+      // The keys have new IDs, even if the state is unchanged.
+      if (activation.indexKeys != null) {
+        handlers.updateIndexKeys();
+      }
     }
     turn.finish();
     turn.group.complete();
