@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 final class HandlerReplay {
   private static final Logger LOGGER = LoggerFactory.getLogger(HandlerReplay.class);
 
-  private final LoggedInstance instance;
+  private final StoredInstance instance;
   private final SavedLog log;
   private final IntFunction<LoadedRelease> releases;
   private final long maxReadBytes;
@@ -36,7 +36,7 @@ final class HandlerReplay {
   @Nullable HandlerSnapshotBuilder snapshotBuilder;
 
   HandlerReplay(
-      LoggedInstance instance,
+      StoredInstance instance,
       SavedLog log,
       IntFunction<LoadedRelease> releases,
       long maxReadBytes) {

@@ -8,7 +8,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The suspended handlers of one object. It is the superclass of {@link LoggedInstance}, because a
+ * The suspended handlers of one object. It is a superclass of {@link LoggedInstance}, because a
  * separate object would cost a cache miss in every step.
  *
  * <p>Most objects have at most one suspended handler, for a few milliseconds. Storing a reference

@@ -4,31 +4,22 @@ import static dev.leasehold.script.Prefetch.loadHeader;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.protocol.ErrorCode;
-import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.asset.Legs;
-import dev.leasehold.protocol.codec.ByteWriter;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.protocol.release.IndexManifest;
 import dev.leasehold.script.CallPreview;
 import dev.leasehold.script.HandlerKind;
-import dev.leasehold.script.HeapGuard;
 import dev.leasehold.script.Invocation;
 import dev.leasehold.script.LoadedRelease;
 import dev.leasehold.script.PlanResult;
 import dev.leasehold.script.ScriptHost;
 import dev.leasehold.script.ScriptInstance;
-import dev.leasehold.script.StateTooLargeException;
 import dev.leasehold.script.StepResult;
-import dev.leasehold.script.StoreConstraints;
 import dev.leasehold.script.SuspendedHandler;
 import dev.leasehold.script.replay.LogEntry;
 import dev.leasehold.script.replay.Observation;
 import dev.leasehold.script.replay.StepInput;
-import dev.leasehold.script.state.InvalidValueException;
-import dev.leasehold.script.state.StateJsonReader;
-import dev.leasehold.script.state.StateJsonWriter;
 import dev.leasehold.script.state.StateTree;
-import dev.leasehold.script.state.Transaction;
 import dev.leasehold.script.state.VolatileState;
 import dev.leasehold.script.view.ViewEvaluator;
 import dev.leasehold.script.view.ViewRecording;
@@ -36,61 +27,11 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntFunction;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Runs an object's steps and logs them, so that {@link HandlerReplay} can restore its handlers. */
-public final class LoggedInstance extends HandlerTable implements ScriptInstance {
-  private static final byte[] NO_HANDLER_SNAPSHOT = {};
+public final class LoggedInstance extends StoredInstance {
   private static final Legs NO_LEGS = new Legs(List.of(), List.of(), List.of());
-
-  final String objectId;
-  final String typeName;
-
-  /** Null after a load, until the state is needed. */
-  private @Nullable StateTree tree;
-
-  /**
-   * The loaded log, with later entries appended, until the state is built and the handlers are
-   * replayed.
-   */
-  private @Nullable SavedLog savedLog;
-
-  /** Not null while {@link #savedLog} is partly replayed. */
-  private @Nullable HandlerReplay replay;
-
-  private int stateVersion;
-  private long nextHandlerId = 1;
-  private StoreConstraints storeConstraints = StoreConstraints.NONE;
-
-  /** Another instance may be using it, unless {@link #hasDelta}. */
-  private @Nullable DeltaBuffer delta;
-
-  private boolean hasDelta;
-  private boolean hasStateDelta;
-  private boolean hasLog;
-
-  /** False if no handler has {@link Handler#deferredInputs}. */
-  private boolean mayHaveDeferredInputs;
-
-  /** The sum of {@link Handler#getLogBytes} of the suspended handlers. */
-  private long handlerLogBytes;
-
-  /**
-   * The encoded {@link HandlerSnapshot} from the end of a replay until the next entry, or empty.
-   */
-  private byte[] handlerSnapshot = NO_HANDLER_SNAPSHOT;
-
-  private int storedHandlerSnapshotBytes;
-
-  /** See {@link #hasExcessReaders}. */
-  private List<Long> excessReaderIds = List.of();
-
-  private @Nullable PendingSnapshot snapshot;
-
-  /** See {@link SavedLog#unfinishedSnapshotHandlerId}. */
-  private long unfinishedSnapshotHandlerId;
 
   /** The uncommitted steps of {@link #previewHook}, oldest first; null if there is none. */
   private @Nullable List<Step> previews;
@@ -98,213 +39,11 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
   /** The suspended handlers of {@link #startUnloggedQuery} by ID; null if there is none. */
   private @Nullable Long2ObjectMap<Handler> unloggedQueries;
 
-  /** Null until its first use. */
-  private @Nullable VolatileState volatileState;
-
   /** Not null while a watched view runs. */
   private @Nullable ViewRecording viewRecording;
 
   public LoggedInstance(String objectId) {
-    this.objectId = objectId;
-    this.typeName = ObjectIds.getType(objectId).intern();
-  }
-
-  @Override
-  public void appendSections(Iterable<byte[]> sections, HeapGuard guard) {
-    SavedLog log = savedLog;
-    int startIndex = log == null ? 0 : log.entries.size();
-    if (log == null) {
-      log = new SavedLog(sections, guard);
-      savedLog = log;
-      stateVersion = log.stateVersion;
-      nextHandlerId = log.nextHandlerId;
-      storedHandlerSnapshotBytes = log.handlerSnapshotBytes;
-    } else {
-      log.appendSections(sections);
-    }
-    unfinishedSnapshotHandlerId = log.unfinishedSnapshotHandlerId;
-    hasLog = log.byteSize > 0;
-    for (LogEntry entry : log.entries.subList(startIndex, log.entries.size())) {
-      switch (entry) {
-        case LogEntry.Change _ -> {}
-        case LogEntry.StateVersion(int version) -> stateVersion = version;
-        case LogEntry.Finish(long handlerId) -> forgetHandler(handlerId);
-        case LogEntry.UsedHandlerId(long handlerId) -> nextHandlerId = handlerId + 1;
-        case LogEntry.Suspension suspension ->
-            addHandler(new Handler(suspension.release(), suspension.invocation()), suspension);
-        case LogEntry.Stop(long handlerId, Failure failure) -> {
-          Handler handler = findHandler(handlerId);
-          if (handler != null) {
-            handler.stop(failure);
-          }
-        }
-        case LogEntry.Deferral(long handlerId, List<StepInput> inputs) -> {
-          Handler handler = findHandler(handlerId);
-          if (handler != null) {
-            // Nothing of a deferred rerun was saved, so its original input can run.
-            handler.deferredInputs = inputs.stream().map(StepInput::getOriginal).toList();
-            mayHaveDeferredInputs = true;
-          }
-        }
-        case LogEntry.Cancellation(long handlerId, boolean isPending) -> {
-          Handler handler = findHandler(handlerId);
-          if (handler != null) {
-            handler.isCancellationPending = isPending;
-          }
-        }
-        case LogEntry.HandlerStep step -> {
-          // Unknown if it began before the snapshot; it has finished then.
-          Handler handler = findHandler(step.handlerId());
-          if (handler != null) {
-            handler.takeDeferredInput();
-            countStep(handler, step);
-          }
-        }
-      }
-    }
-  }
-
-  @Override
-  public void endLoad() {
-    if (savedLog != null) {
-      savedLog.isComplete = true;
-    }
-  }
-
-  private void addHandler(Handler handler, LogEntry.Suspension suspension) {
-    handler.id = suspension.handlerId();
-    handler.attachment = suspension.attachment();
-    handler.isLegacy = suspension.isLegacy();
-    handlerLogBytes += handler.getLogBytes();
-    putHandler(handler);
-    nextHandlerId = Math.max(nextHandlerId, handler.id + 1);
-  }
-
-  private void countStep(Handler handler, LogEntry.HandlerStep step) {
-    handlerLogBytes -= handler.getLogBytes();
-    handler.countStep(step);
-    handlerLogBytes += handler.getLogBytes();
-  }
-
-  private void forgetHandler(long handlerId) {
-    Handler handler = findHandler(handlerId);
-    if (handler != null) {
-      handlerLogBytes -= handler.getLogBytes();
-      deleteHandler(handlerId);
-    }
-  }
-
-  @Override
-  public VolatileState getVolatileState() {
-    if (volatileState == null) {
-      volatileState = new VolatileState();
-    }
-    return volatileState;
-  }
-
-  StateTree getTree() {
-    if (tree == null) {
-      tree = savedLog == null ? new StateTree() : savedLog.buildState();
-    }
-    if (savedLog != null && getHandlerCount() == 0) {
-      discardSavedLog();
-    }
-    return tree;
-  }
-
-  @Override
-  public void decodeState() {
-    if (savedLog == null || replay != null) {
-      return;
-    }
-    if (savedLog.isComplete && getHandlerCount() == 0) {
-      getTree();
-    } else {
-      savedLog.buildPrefix();
-    }
-  }
-
-  @Override
-  public void restoreHandlers(ScriptHost host) {
-    while (needsReplay()) {
-      continueReplay(host::getRelease, 0);
-    }
-  }
-
-  @Override
-  public boolean needsReplay() {
-    return savedLog != null && canContinueReplay(savedLog);
-  }
-
-  /** A replay that has begun also applies the sections in which its handlers have ended. */
-  private boolean canContinueReplay(SavedLog log) {
-    if (replay != null) {
-      return log.isComplete || replay.hasNextEntry();
-    }
-    // The check for ambiguous keys needs the state that the replay would take.
-    return getHandlerCount() > 0 && (log.isComplete || !log.mayBeAmbiguous());
-  }
-
-  @Override
-  public void continueReplay(IntFunction<LoadedRelease> releases, long maxReadBytes) {
-    if (replay == null) {
-      replay = new HandlerReplay(this, requireNonNull(savedLog), releases, maxReadBytes);
-    }
-    StateTree replayedTree = replay.replayNextEntry();
-    if (replayedTree != null) {
-      HandlerSnapshotBuilder snapshotBuilder = replay.snapshotBuilder;
-      tree = replayedTree;
-      discardSavedLog();
-      if (snapshotBuilder != null) {
-        takeHandlerSnapshot(snapshotBuilder);
-      }
-      if (snapshot != null) {
-        // It began on the tree that the replayed one replaces.
-        replayedTree.beginGeneration();
-      }
-    }
-  }
-
-  private void takeHandlerSnapshot(HandlerSnapshotBuilder builder) {
-    excessReaderIds = builder.listExcessHandlers().stream().map(handler -> handler.id).toList();
-    if (excessReaderIds.isEmpty()) {
-      handlerSnapshot = builder.build().encode();
-    }
-  }
-
-  @Override
-  public boolean hasExcessReaders() {
-    return excessReaderIds.stream().anyMatch(handlerId -> findHandler(handlerId) != null);
-  }
-
-  @Override
-  public void cancelExcessReaders(long maxReadBytes) {
-    for (long handlerId : excessReaderIds) {
-      Handler handler = findHandler(handlerId);
-      if (handler == null) {
-        continue;
-      }
-      Failure failure =
-          Failure.createScriptError(
-              "The handler %s exceeded its limit: the suspended handlers of %s have read more than %d KiB of state. Continue long jobs with ctx.setTimer"
-                  .formatted(handler.invocation.name(), objectId, maxReadBytes >> 10));
-      deferInput(handler, new StepInput.Terminate(failure, null));
-    }
-  }
-
-  @Override
-  public boolean hasHandlerSnapshot() {
-    return handlerSnapshot.length > 0;
-  }
-
-  @Override
-  public int getStoredHandlerSnapshotBytes() {
-    return storedHandlerSnapshotBytes;
-  }
-
-  private void discardSavedLog() {
-    savedLog = null;
-    replay = null;
+    super(objectId);
   }
 
   @Override
@@ -373,7 +112,7 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
       setStateVersion(
           invocation.kind() == HandlerKind.INIT
               ? type.manifest.stateVersion()
-              : type.getMigratedVersion(invocation, stateVersion));
+              : type.getMigratedVersion(invocation, getStateVersion()));
     }
     return createResult(step);
   }
@@ -433,17 +172,6 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
   }
 
   @Override
-  public void applyCallChanges(byte[] changes) {
-    if (changes.length > 0) {
-      // A replay that a quarantine has interrupted may have released the nodes of this entry.
-      replay = null;
-      getTree().applyPostponedDelta(changes);
-      appendEntry(new LogEntry.Change(changes));
-      hasStateDelta = true;
-    }
-  }
-
-  @Override
   public void undoPreviews() {
     if (previews != null) {
       previews.reversed().forEach(Step::undo);
@@ -499,27 +227,6 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
       host.log("script_error", "After the handler had returned: " + cause.message());
     }
     return endHandler(handler, cause, input, limitExceeded);
-  }
-
-  private void deferInput(Handler handler, StepInput input) {
-    List<StepInput> inputs = new ArrayList<>(handler.deferredInputs);
-    inputs.add(input);
-    handler.deferredInputs = inputs;
-    mayHaveDeferredInputs = true;
-    appendEntry(new LogEntry.Deferral(handler.id, inputs));
-  }
-
-  @Override
-  public long findDeferredHandler() {
-    if (mayHaveDeferredInputs) {
-      for (Handler handler : listAllHandlers()) {
-        if (!handler.deferredInputs.isEmpty()) {
-          return handler.id;
-        }
-      }
-      mayHaveDeferredInputs = false;
-    }
-    return 0;
   }
 
   @Override
@@ -615,15 +322,6 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
     return new PlanResult(step.legs, step.failure, step.limitExceeded);
   }
 
-  @Override
-  public void setStoreConstraints(StoreConstraints constraints) {
-    storeConstraints = constraints;
-  }
-
-  long getMaxTurnBytes() {
-    return storeConstraints.getMaxTurnBytes();
-  }
-
   private Step runStep(Handler handler, StepInput input, ScriptHost host) {
     Step step = Step.create(this, getTree(), handler, input, new HostAccess(host));
     if (viewRecording != null) {
@@ -648,7 +346,7 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
   private void commitStep(Step step, ScriptHost host) {
     Handler handler = step.handler;
     step.commit();
-    hasStateDelta |= step.changes.length > 0;
+    countChanges(step.changes);
     if (step.isHandlerFinished()) {
       if (step.changes.length > 0) {
         appendEntry(step.continuation, new LogEntry.Change(step.changes));
@@ -658,17 +356,9 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
       keepUnloggedQuery(handler, host);
     } else {
       if (handler.id == 0) {
-        var suspension =
-            new LogEntry.Suspension(
-                Math.max(nextHandlerId, storeConstraints.getMinHandlerId()),
-                handler.releaseNumber,
-                handler.invocation,
-                host.createAttachment(),
-                false);
-        addHandler(handler, suspension);
-        appendEntry(step.continuation, suspension);
+        suspendHandler(handler, host.createAttachment());
       }
-      long generation = storeConstraints.getMinHandlerId();
+      long generation = getMinHandlerId();
       if (generation > Math.max(handler.id, handler.getGeneration(step.firstOperationIndex))) {
         step.hostAccess.appendObservation(
             new Observation.Generation(step.firstOperationIndex, generation));
@@ -740,100 +430,11 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
     }
   }
 
-  private void appendEntry(LogEntry entry) {
-    appendEntry(null, entry);
-  }
-
-  /** Uses the shared buffer of the release of {@code continuation}, if there is one. */
-  private void appendEntry(@Nullable Continuation continuation, LogEntry entry) {
-    if (!hasDelta) {
-      DeltaBuffer buffer =
-          continuation == null ? new DeltaBuffer() : continuation.release.getEmptyDeltaBuffer();
-      if (!buffer.equals(delta)) {
-        delta = buffer;
-      }
-      hasDelta = true;
-    }
-    requireNonNull(delta).appendEntry(entry);
-    if (hasHandlerSnapshot()) {
-      handlerSnapshot = NO_HANDLER_SNAPSHOT;
-    }
-    if (savedLog != null) {
-      savedLog.entries.add(entry);
-    }
-  }
-
-  private void setStateVersion(int version) {
-    stateVersion = version;
-    appendEntry(new LogEntry.StateVersion(version));
-  }
-
-  @Override
-  public int getStateVersion() {
-    return stateVersion;
-  }
-
-  @Override
-  public long getStateBytes() {
-    if (tree == null && savedLog != null) {
-      return savedLog.snapshot.length > 0 ? savedLog.snapshot.length : savedLog.byteSize;
-    }
-    return getTree().getByteSize();
-  }
-
-  @Override
-  public long estimateHeapBytes() {
-    return (tree == null ? 0 : tree.estimateHeapBytes())
-        + (savedLog == null ? 0 : savedLog.estimateHeapBytes())
-        + (volatileState == null ? 0 : volatileState.getTree().estimateHeapBytes());
-  }
-
-  @Override
-  public @Nullable String findStateAmbiguity() {
-    return tree != null || (savedLog != null && savedLog.mayBeAmbiguous())
-        ? getTree().findAmbiguity()
-        : null;
-  }
-
-  @Override
-  public byte[] getStateJson(int maxBytes) {
-    return StateJsonWriter.toJson(getTree().getState(), maxBytes);
-  }
-
-  @Override
-  public void setStateJson(byte[] json, int version) {
-    replaceState(json, version, StateTree.MAX_BYTES);
-  }
-
-  @Override
-  public void importStateJson(byte[] json, int version) {
-    replaceState(json, version, Integer.MAX_VALUE);
-  }
-
-  private void replaceState(byte[] json, int version, int maxDeltaBytes) {
-    Transaction transaction = new Transaction(getTree());
-    getTree().setState(transaction, StateJsonReader.parse(json));
-    try {
-      byte[] changes = transaction.prepare(UnaryOperator.identity(), maxDeltaBytes);
-      if (changes.length > getMaxTurnBytes()) {
-        transaction.rollBack();
-        throw new StateTooLargeException(changes.length, getMaxTurnBytes());
-      }
-      appendEntry(new LogEntry.Change(changes));
-    } catch (InvalidValueException error) {
-      transaction.rollBack();
-      throw new IllegalArgumentException(error.getMessage(), error);
-    }
-    transaction.commit();
-    hasStateDelta = true;
-    setStateVersion(version);
-  }
-
   /** See {@link ScriptInstance#prefetchInstances}. */
   public static long prefetchInstances(ScriptInstance[] instances) {
     long sum = 0;
     for (ScriptInstance instance : instances) {
-      sum += loadHeader(((LoggedInstance) instance).tree);
+      sum += loadHeader(((LoggedInstance) instance).peekTree());
     }
     StateTree[] trees = new StateTree[instances.length];
     Handler[] handlers = new Handler[instances.length];
@@ -841,8 +442,9 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
     int handlerCount = 0;
     for (ScriptInstance element : instances) {
       LoggedInstance instance = (LoggedInstance) element;
-      if (instance.tree != null) {
-        trees[treeCount++] = instance.tree;
+      StateTree tree = instance.peekTree();
+      if (tree != null) {
+        trees[treeCount++] = tree;
       }
       Handler handler = instance.findRingHandler();
       if (handler != null) {
@@ -853,16 +455,6 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
     return sum
         + StateTree.prefetchTrees(trees, treeCount)
         + Handler.prefetchHandlers(handlers, handlerCount);
-  }
-
-  @Override
-  public long getRetainedLogBytes() {
-    return getHandlerCount() == 0 ? 0 : handlerLogBytes - getOldestHandler().getLogBytes();
-  }
-
-  @Override
-  public long getHandlerLogBytes() {
-    return handlerLogBytes;
   }
 
   @Override
@@ -893,74 +485,5 @@ public final class LoggedInstance extends HandlerTable implements ScriptInstance
   public long getGeneration(long handlerId, int operationIndex) {
     Handler handler = findAnyHandler(handlerId);
     return handler == null ? 0 : handler.getGeneration(operationIndex);
-  }
-
-  @Override
-  public boolean hasDelta() {
-    return hasDelta;
-  }
-
-  @Override
-  public boolean hasStateDelta() {
-    return hasStateDelta;
-  }
-
-  @Override
-  public void writeDelta(ByteWriter output) {
-    output.writeByte(getDeltaType());
-    if (hasDelta) {
-      requireNonNull(delta).moveTo(output);
-    }
-    markDeltaWritten();
-  }
-
-  @Override
-  public int moveDeltaTo(List<LogEntry> entries) {
-    int type = getDeltaType();
-    if (hasDelta) {
-      requireNonNull(delta).moveTo(entries);
-    }
-    markDeltaWritten();
-    return type;
-  }
-
-  private int getDeltaType() {
-    return hasLog ? SavedLog.DELTA : SavedLog.FIRST_DELTA;
-  }
-
-  private void markDeltaWritten() {
-    hasLog = true;
-    hasDelta = false;
-    hasStateDelta = false;
-  }
-
-  @Override
-  public void beginSnapshot() {
-    if (hasDelta()) {
-      throw new IllegalStateException(
-          "The delta of " + objectId + " must be written before a snapshot begins");
-    }
-    snapshot = new PendingSnapshot(getTree().beginSnapshot(), nextHandlerId, handlerSnapshot);
-    handlerSnapshot = NO_HANDLER_SNAPSHOT;
-  }
-
-  @Override
-  public boolean writeSnapshotChunk(ByteWriter output, int maxBytes) {
-    PendingSnapshot current = requireNonNull(snapshot, "No snapshot has begun");
-    hasLog = true;
-    if (!current.writeChunk(output, maxBytes, stateVersion) || isSnapshotBlocked()) {
-      return false;
-    }
-    storedHandlerSnapshotBytes = current.getHandlerSnapshotBytes();
-    unfinishedSnapshotHandlerId = 0;
-    snapshot = null;
-    return true;
-  }
-
-  @Override
-  public boolean isSnapshotBlocked() {
-    return snapshot != null
-        ? snapshot.isBlockedBy(this)
-        : hasHandlerBefore(unfinishedSnapshotHandlerId);
   }
 }

@@ -31,7 +31,7 @@ final class RerunStep extends Step {
   private long randomCount;
 
   private RerunStep(
-      LoggedInstance instance,
+      StoredInstance instance,
       StateTree tree,
       Handler handler,
       StepInput input,
@@ -44,7 +44,7 @@ final class RerunStep extends Step {
 
   /** Returns a {@link Step}, so that the JVM loads this class only when it is needed. */
   static Step createStep(
-      LoggedInstance instance,
+      StoredInstance instance,
       StateTree tree,
       Handler handler,
       StepInput input,

@@ -48,7 +48,7 @@ sealed class Step permits RerunStep, IndexStep {
   /** The bit of {@link #getFingerprint} that says whether the step was undone. */
   static final int UNDONE_BIT = 2;
 
-  final LoggedInstance instance;
+  final StoredInstance instance;
   final Handler handler;
   final Continuation continuation;
   final GraalRelease release;
@@ -105,7 +105,7 @@ sealed class Step permits RerunStep, IndexStep {
   @Nullable Object volatileCopy;
 
   Step(
-      LoggedInstance instance,
+      StoredInstance instance,
       StateTree tree,
       Handler handler,
       StepInput input,
@@ -139,7 +139,7 @@ sealed class Step permits RerunStep, IndexStep {
   }
 
   static Step create(
-      LoggedInstance instance,
+      StoredInstance instance,
       StateTree tree,
       Handler handler,
       StepInput input,

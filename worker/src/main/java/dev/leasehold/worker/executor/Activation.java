@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The states are fields of this object, because a turn would miss the cache on any other one.
  */
-final class Activation extends SchedulerEntry {
+final class Activation extends RecordedHeader {
   private enum Existence {
     ABSENT,
     EXISTING,
@@ -58,8 +58,6 @@ final class Activation extends SchedulerEntry {
   final long epoch;
   private final boolean isReservedHolder;
   final @Nullable Quarantine quarantine;
-  final Mailbox mailbox;
-  final CostCounter cost = new CostCounter();
 
   // Belong to MessageOrder. The first two are the latest batches with a logged message from and to
   // this object. Once the third is committed, the leader withholds messages for this object only
@@ -94,16 +92,6 @@ final class Activation extends SchedulerEntry {
   private boolean hasDiscardedResponse;
   private @Nullable ArrayDeque<Long> queryIdsBeforeReload;
   private boolean isDiscarded;
-
-  // The header as of the latest record, which may not be committed yet.
-  private long recordVersion;
-  private long tickNumber;
-  private long eventCount;
-
-  /** No event with a higher number is a revocation. */
-  private long maxRevocationNumber;
-
-  private int releaseNumber;
   private Existence existence;
   private boolean isTicking;
   private boolean isFreshImport;
@@ -111,10 +99,6 @@ final class Activation extends SchedulerEntry {
 
   /** Whether a command's chain has run here since the last record without open work. */
   private boolean mayHaveClientHandler;
-
-  // Kept current only during a quarantine, for the records of an object whose log is unusable.
-  private int storedStatusFlags;
-  private long storedWakeTimeMillis;
 
   private Binding binding = Binding.UNBOUND;
   private boolean isBindingOutdated = true;
@@ -136,20 +120,7 @@ final class Activation extends SchedulerEntry {
   /** The handler of a tick that has neither returned nor thrown, or 0. */
   private long suspendedTickId;
 
-  private long tickNotBeforeNanos;
   private @Nullable ChainRoot exchangeRoot;
-  private boolean isAwaitingShard;
-  private long outageGraceEndNanos;
-  private long lastUseNanos;
-
-  /** Calls of {@link #markUsed}, less those for background work. */
-  private long foregroundUseCount;
-
-  private boolean hasBackgroundUse;
-  private long runnableSinceNanos;
-
-  /** Null until a client's call has been delayed. */
-  private @Nullable OverloadDetector overload;
 
   /** Null unless the object was in a probe, or has lost several leases in a row. */
   private CrashLoopDetector.@Nullable Recovery recovery;
@@ -161,20 +132,15 @@ final class Activation extends SchedulerEntry {
    */
   private int recoveryFlags;
 
-  private long heapBytes;
-
   /** See {@link ObjectFlags#UNUSED_FEED}. */
   private boolean isUnusedFeed;
 
   /** See {@link ObjectFlags#VERSION_EDITED}. */
   private boolean isVersionEdited;
 
-  /** 0 while the heap is below the limits of {@link MemoryBudget}. */
-  private long maxHeapBytes;
-
   Activation(ShardRegistration registration, ObjectHeader header, Mailbox mailbox, long nowNanos) {
+    super(header, mailbox, nowNanos);
     this.registration = registration;
-    this.mailbox = mailbox;
     objectId = header.objectId();
     epoch = header.epoch();
     isReservedHolder = (header.flags() & ObjectFlags.HOLDER_RESERVED) != 0;
@@ -182,25 +148,14 @@ final class Activation extends SchedulerEntry {
     isVersionEdited = (header.flags() & ObjectFlags.VERSION_EDITED) != 0;
     quarantine = header.quarantine();
     indexKeys = (header.flags() & ObjectFlags.INDEXED) != 0 ? new IndexKeyState() : null;
-    recordVersion = header.version();
-    tickNumber = header.tickNumber();
-    eventCount = header.eventCount();
-    maxRevocationNumber = eventCount;
-    storedStatusFlags = header.flags() & ObjectFlags.STATUS_MASK;
-    storedWakeTimeMillis = header.wakeTimeMillis();
-    releaseNumber = header.release();
     existence = decodeExistence(header.flags());
     isTicking = (header.flags() & ObjectFlags.TICKING) != 0;
-    isFreshImport = exists() && releaseNumber == 0;
+    isFreshImport = exists() && header.release() == 0;
     hasRecordedOpenWork = (header.flags() & ObjectFlags.OPEN_WORK) != 0;
     recovery = CrashLoopDetector.createRecovery(header);
     recoveryFlags =
         quarantine == null ? Math.min(header.failureCount(), 1) * ObjectFlags.RECOVERING : 0;
     nextMoveRequestNanos = nowNanos;
-    tickNotBeforeNanos = nowNanos;
-    outageGraceEndNanos = nowNanos;
-    lastUseNanos = nowNanos;
-    runnableSinceNanos = nowNanos;
   }
 
   // Lease and log.
@@ -386,18 +341,17 @@ final class Activation extends SchedulerEntry {
   long advanceRecordVersion(int flags, long wakeTimeMillis) {
     checkState(!isDiscarded, "write a record");
     if (quarantine != null) {
-      storedStatusFlags = flags & ObjectFlags.STATUS_MASK;
-      storedWakeTimeMillis = wakeTimeMillis;
+      setStoredStatus(flags, wakeTimeMillis);
     }
     hasRecordedOpenWork = getLog().hasOpenWork();
     isFreshImport &= !hasRecordedOpenWork;
     mayHaveClientHandler &= hasRecordedOpenWork;
-    return ++recordVersion;
+    return incrementRecordVersion();
   }
 
   /** Returns the release number of the next record, which is 0 for a fresh import. */
   int getRecordReleaseNumber() {
-    return isFreshImport ? 0 : releaseNumber;
+    return isFreshImport ? 0 : getReleaseNumber();
   }
 
   int getStatusFlags() {
@@ -428,37 +382,6 @@ final class Activation extends SchedulerEntry {
   /** Returns whether the latest record left a handler or an exchange open. */
   boolean hasRecordedOpenWork() {
     return hasRecordedOpenWork;
-  }
-
-  long getRecordVersion() {
-    return recordVersion;
-  }
-
-  int getReleaseNumber() {
-    return releaseNumber;
-  }
-
-  long getEventCount() {
-    return eventCount;
-  }
-
-  void countEvent(boolean isRevocation) {
-    eventCount++;
-    if (isRevocation) {
-      maxRevocationNumber = eventCount;
-    }
-  }
-
-  boolean mayHaveRevokedAfter(long eventNumber) {
-    return maxRevocationNumber > eventNumber;
-  }
-
-  int getStoredStatusFlags() {
-    return storedStatusFlags;
-  }
-
-  long getStoredWakeTimeMillis() {
-    return storedWakeTimeMillis;
   }
 
   // Binding.
@@ -521,11 +444,6 @@ final class Activation extends SchedulerEntry {
     }
   }
 
-  /** Never lowers the object's release, because its shard would reject every record. */
-  void raiseRelease(int number) {
-    releaseNumber = Math.max(releaseNumber, number);
-  }
-
   /** Keeps the object on {@code oldType} until its suspended handlers have ended. */
   void awaitMigration(@Nullable TypeBinding oldType, MigrationWait wait) {
     checkState(binding == Binding.READY && !canMigrate(), "await a migration");
@@ -579,7 +497,7 @@ final class Activation extends SchedulerEntry {
       return List.of();
     }
     // While a migration waits, the calls that these handlers depend on run the object's release.
-    List<Integer> numbers = new ArrayList<>(List.of(releaseNumber));
+    List<Integer> numbers = new ArrayList<>(List.of(getReleaseNumber()));
     getScript().listHandlers().forEach(handler -> numbers.add(handler.release()));
     return numbers;
   }
@@ -633,20 +551,8 @@ final class Activation extends SchedulerEntry {
     }
   }
 
-  /** Records that the first step of a tick has succeeded, and returns the tick's number. */
-  long advanceTickNumber() {
-    return ++tickNumber;
-  }
-
   boolean hasSuspendedTick() {
     return suspendedTickId != 0 && hasSuspendedHandlers();
-  }
-
-  /** Keeps ticks and timers from running before {@code timeNanos}. They catch up afterwards. */
-  void delayTick(long timeNanos) {
-    if (timeNanos - tickNotBeforeNanos > 0) {
-      tickNotBeforeNanos = timeNanos;
-    }
   }
 
   /** Returns the root of the latest exchange message, whose hooks may run in later turns. */
@@ -662,81 +568,9 @@ final class Activation extends SchedulerEntry {
     return isTicking;
   }
 
-  long getTickNumber() {
-    return tickNumber;
-  }
-
-  long getTickNotBeforeNanos() {
-    return tickNotBeforeNanos;
-  }
-
-  // Shard outages; see RetainedLogLimit.
-
-  /** Holds back all work, because the log cannot be compacted during a shard's outage. */
-  void beginShardWait() {
-    isAwaitingShard = true;
-  }
-
-  void endShardWait(long nowNanos) {
-    checkState(isAwaitingShard, "end its wait for a shard");
-    isAwaitingShard = false;
-    resumeHeldInputs(nowNanos);
-  }
-
-  boolean isAwaitingShard() {
-    return isAwaitingShard;
-  }
-
-  /** Lets the log grow by the work that an outage held back, until {@code endNanos}. */
-  void extendOutageGrace(long endNanos) {
-    outageGraceEndNanos = endNanos;
-  }
-
-  boolean isInOutageGrace(long nowNanos) {
-    return nowNanos - outageGraceEndNanos < 0;
-  }
-
-  // Load.
-
-  void markUsed(long nowNanos) {
-    lastUseNanos = nowNanos;
-    foregroundUseCount++;
-  }
-
-  /** Records that the next {@link #markUsed} is for an index build or a bulk send. */
-  void markBackgroundUse() {
-    hasBackgroundUse = true;
-    foregroundUseCount--;
-  }
-
   /** Returns whether only background work has needed this activation, so no input is likely. */
   boolean hasOnlyBackgroundUse() {
-    return hasBackgroundUse && foregroundUseCount <= 0 && volatileObject == null;
-  }
-
-  /** Records that the mailbox's delay before {@code nowNanos} had another cause than load. */
-  void markRunnable(long nowNanos) {
-    runnableSinceNanos = nowNanos;
-  }
-
-  void resumeHeldInputs(long nowNanos) {
-    markRunnable(nowNanos);
-    mailbox.restoreHeld();
-  }
-
-  long getLastUseNanos() {
-    return lastUseNanos;
-  }
-
-  long getRunnableSinceNanos() {
-    return runnableSinceNanos;
-  }
-
-  OverloadDetector getOrCreateOverloadDetector(long maxDelayNanos, long nowNanos) {
-    if (overload == null) {
-      overload = new OverloadDetector(maxDelayNanos, nowNanos);
-    }
-    return overload;
+    return hasNoForegroundUse() && volatileObject == null;
   }
 
   CrashLoopDetector.@Nullable Recovery getRecovery() {
@@ -754,33 +588,6 @@ final class Activation extends SchedulerEntry {
     return recoveryFlags;
   }
 
-  // Heap; see MemoryBudget.
-
-  long getHeapBytes() {
-    return heapBytes;
-  }
-
-  /** Sets the estimated heap use, and returns by how much it has grown. */
-  long updateHeapBytes(long newHeapBytes) {
-    long growthBytes = newHeapBytes - heapBytes;
-    heapBytes = newHeapBytes;
-    return growthBytes;
-  }
-
-  /**
-   * Limits growth to {@code marginBytes} unless it is limited already. Returns the maximum size.
-   */
-  long limitHeapGrowth(long marginBytes) {
-    if (maxHeapBytes == 0) {
-      maxHeapBytes = heapBytes + marginBytes;
-    }
-    return Math.max(maxHeapBytes, heapBytes);
-  }
-
-  void liftHeapLimit() {
-    maxHeapBytes = 0;
-  }
-
   private static Existence decodeExistence(int flags) {
     if ((flags & ObjectFlags.EXISTS) != 0) {
       return Existence.EXISTING;
@@ -788,7 +595,8 @@ final class Activation extends SchedulerEntry {
     return (flags & ObjectFlags.DESTROYED) != 0 ? Existence.DESTROYED : Existence.ABSENT;
   }
 
-  private void checkState(boolean isLegal, String transition) {
+  @Override
+  void checkState(boolean isLegal, String transition) {
     if (!isLegal) {
       throw createTransitionError(transition);
     }

@@ -33,7 +33,8 @@ final class ActivationPrefetcher {
     for (Activation activation : group) {
       sum +=
           activation.getWakeUptimeMillis()
-              + activation.getLastUseNanos()
+              + activation.getRecordVersion()
+              + activation.sentBatchNumber
               + activation.cost.getTurnCount();
     }
     for (Activation activation : group) {

@@ -1,10 +1,10 @@
 package dev.leasehold.worker.executor;
 
 /**
- * An activation's position in the {@link Scheduler}'s queues and its {@link TimerWheel}. It is the
+ * An activation's position in the {@link Scheduler}'s queues and its {@link TimerWheel}. It is a
  * superclass and not a field of {@link Activation}, so that scheduling costs no further cache miss.
  */
-abstract sealed class SchedulerEntry permits Activation {
+abstract sealed class SchedulerEntry permits ResourceUsage {
   /**
    * A bit for each {@link RunQueue.Kind}. All are set until the log is ready, which keeps the entry
    * out of the queues.
