@@ -10,7 +10,8 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Long chains across three shards, of which one commits slowly for some seconds. */
 class SlowLeaderTest {
@@ -46,8 +47,12 @@ class SlowLeaderTest {
     world.close();
   }
 
-  @Test
-  void slowCommitsOfOneShardRefuseNoCommandAndEndWithoutABacklog() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void slowCommitsOfOneShardRefuseNoCommandAndEndWithoutABacklog(boolean hasExecutorPauses) {
+    if (hasExecutorPauses) {
+      pauseExecutorRepeatedly();
+    }
     cluster.shards.forEach(shard -> shard.addCommitDelay(USUAL_COMMIT_NANOS));
     offerCommands(3);
     long usualMicros = maxLatencyMicros;
@@ -66,6 +71,24 @@ class SlowLeaderTest {
     assertThat(maxLatencyMicros).as("latency after the fault").isLessThan(2 * usualMicros);
     assertThat(answerCount).as("answers in 2 s").isGreaterThan(2 * COMMANDS_PER_SECOND * 9 / 10);
     assertThat(refusalCount).as("refusals").isZero();
+  }
+
+  /** As on a host that withholds the processor, inputs are often late, but no queue persists. */
+  private void pauseExecutorRepeatedly() {
+    SimulatedThread thread = cluster.workers.get("worker-0").executorThread;
+    long[] dueMicros = {cluster.getTimeMicros()};
+    thread.setClockListener(
+        () -> {
+          if (cluster.getTimeMicros() >= dueMicros[0] && isInTurn()) {
+            dueMicros[0] = cluster.getTimeMicros() + 300_000;
+            thread.stallTask(120 * Scheduler.MILLISECOND);
+          }
+        });
+  }
+
+  private static boolean isInTurn() {
+    return StackWalker.getInstance()
+        .walk(frames -> frames.anyMatch(frame -> frame.getMethodName().equals("runNextInput")));
   }
 
   private void offerCommands(int seconds) {

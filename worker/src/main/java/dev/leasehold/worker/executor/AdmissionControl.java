@@ -17,7 +17,10 @@ import org.jspecify.annotations.Nullable;
  * The flow control of an executor's thread, on the time that inputs wait in their mailboxes.
  *
  * <ol>
- *   <li>From {@link #REPORTED_DELAY_NANOS}, the input's function is reported to the gateways.
+ *   <li>While the {@link StandingDelay} exceeds {@link #CATCH_UP_DELAY_NANOS}, late ticks hardly
+ *       catch up.
+ *   <li>Above {@link #REPORTED_DELAY_NANOS}, the late inputs' functions are reported to the
+ *       gateways.
  *   <li>A burst may queue for up to {@link ExecutorLimits#maxQueueDelayMillis}. Then an {@link
  *       OverloadDetector} reports overload: of one object, or of the executor if an input has
  *       waited for an object that has not run meanwhile.
@@ -36,7 +39,11 @@ final class AdmissionControl {
   /** A pause or the ticks can also make messages late, so their chains must use this much time. */
   private static final double MIN_CHAIN_LOAD = 0.5;
 
-  private static final long REPORTED_DELAY_NANOS = 100_000_000;
+  // These two apply to the StandingDelay, and the others to single inputs.
+  private static final long CATCH_UP_DELAY_NANOS = 10_000_000;
+  private static final long REPORTED_DELAY_NANOS = 50_000_000;
+
+  private static final long LATE_DELAY_NANOS = 100_000_000;
   private static final long OVERLOAD_DELAY_NANOS = 400_000_000;
 
   private final TurnClock clock;
@@ -45,9 +52,11 @@ final class AdmissionControl {
   private final OverloadDetector executorOverload;
   private final LateChains lateChains;
   private final LateFunctions lateFunctions;
+  private final StandingDelay standingDelay;
 
   private final Map<ChainRoot, RootThrottle> throttledRoots = new HashMap<>();
 
+  private boolean hasStandingQueue;
   private long queuedClientBytes;
   private int queuedInputCount;
 
@@ -65,6 +74,7 @@ final class AdmissionControl {
     executorOverload = new OverloadDetector(maxDelayNanos, clock.getNanoTime());
     lateChains = new LateChains(clock);
     lateFunctions = new LateFunctions(clock);
+    standingDelay = new StandingDelay(clock.getNanoTime());
   }
 
   int getQueuedInputCount() {
@@ -155,10 +165,15 @@ final class AdmissionControl {
   boolean rejectIfLate(Activation activation, Input input) {
     long delayNanos = getDelayNanos(activation, input);
     if (input instanceof Input.FromClient || input.isClientMessage()) {
-      activation.registration.catchUp.recordDelay(delayNanos, clock.getNanoTime());
+      long nowNanos = clock.getNanoTime();
+      long standingNanos = standingDelay.addDelay(delayNanos, nowNanos);
+      hasStandingQueue = standingNanos > REPORTED_DELAY_NANOS;
+      if (standingNanos > CATCH_UP_DELAY_NANOS) {
+        activation.registration.catchUp.limitUntil(nowNanos + 2 * StandingDelay.INTERVAL_NANOS);
+      }
     }
     // The store holds back the inputs beyond an object's window, so they wait longer than measured.
-    if (delayNanos <= REPORTED_DELAY_NANOS && !activation.hasBacklog) {
+    if (delayNanos <= LATE_DELAY_NANOS && !activation.hasBacklog) {
       return false;
     }
     switch (input) {
@@ -166,10 +181,17 @@ final class AdmissionControl {
         return handleLateCall(activation, call, delayNanos);
       }
       case Input.FromObject message -> handleLateMessage(activation, message, delayNanos);
-      case Input.FromQuery _ ->
-          lateFunctions.addLateInput(activation.registration, ChainRoot.QUERIES, null);
+      case Input.FromQuery _ -> addLateInput(activation, ChainRoot.QUERIES, null);
     }
     return false;
+  }
+
+  private void addLateInput(
+      Activation activation, ChainRoot typeRoot, @Nullable MethodBinding function) {
+    lateFunctions.addLateInput(typeRoot, function);
+    if (hasStandingQueue || activation.hasBacklog) {
+      lateFunctions.reportFunction(activation.registration, typeRoot);
+    }
   }
 
   private boolean handleLateCall(Activation activation, Input.FromClient call, long delayNanos) {
@@ -186,7 +208,7 @@ final class AdmissionControl {
     MethodBinding function = type == null ? null : type.findMethodOrQuery(functionName);
     ChainRoot typeRoot =
         new ChainRoot(activation.objectId, ChainRoot.hashMethod(functionName)).toTypeRoot();
-    lateFunctions.addLateInput(activation.registration, typeRoot, function);
+    addLateInput(activation, typeRoot, function);
     if (delayNanos <= OVERLOAD_DELAY_NANOS || !(call.request() instanceof ObjectRequest.Invoke)) {
       return false;
     }
@@ -211,7 +233,7 @@ final class AdmissionControl {
     if (root == null || !ChainRoot.isCommand(root)) {
       return;
     }
-    lateFunctions.addLateInput(activation.registration, root.toTypeRoot(), null);
+    addLateInput(activation, root.toTypeRoot(), null);
     if (delayNanos > OVERLOAD_DELAY_NANOS && beginsCommandWork(input)) {
       // The receiver of a stopped root's message may have moved here with its backlog, and its
       // previous executor will soon release that root.

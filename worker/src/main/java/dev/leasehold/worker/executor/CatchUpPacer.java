@@ -9,16 +9,11 @@ package dev.leasehold.worker.executor;
  */
 final class CatchUpPacer {
   private static final double LIMITED_SPEED = 1.1;
-  private static final long MAX_MEAN_DELAY_NANOS = 10_000_000;
-  private static final long SAMPLE_INTERVAL_NANOS = 50_000_000;
 
   // Ticks that are on time can fall due together, for this long or in this number.
   private static final long BURST_NANOS = 100_000_000;
   private static final int BURST_TICK_COUNT = 32;
 
-  private long sampleStartNanos;
-  private long delaySumNanos;
-  private int delayCount;
   private long limitEndNanos;
 
   /** The time up to which the started ticks have used the limited rate. */
@@ -27,23 +22,8 @@ final class CatchUpPacer {
   private long burstNanos = BURST_NANOS;
 
   CatchUpPacer(long nowNanos) {
-    sampleStartNanos = nowNanos;
     limitEndNanos = nowNanos;
     usedUntilNanos = nowNanos;
-  }
-
-  /** Records how long a command, or a message that descends from one, has waited. */
-  void recordDelay(long delayNanos, long nowNanos) {
-    delaySumNanos += delayNanos;
-    delayCount++;
-    if (nowNanos - sampleStartNanos >= SAMPLE_INTERVAL_NANOS) {
-      if (delaySumNanos > MAX_MEAN_DELAY_NANOS * delayCount) {
-        limitUntil(nowNanos + 2 * SAMPLE_INTERVAL_NANOS);
-      }
-      sampleStartNanos = nowNanos;
-      delaySumNanos = 0;
-      delayCount = 0;
-    }
   }
 
   void limitUntil(long endNanos) {

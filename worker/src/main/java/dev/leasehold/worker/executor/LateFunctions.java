@@ -6,6 +6,7 @@ import dev.leasehold.protocol.shard.WorkerMessage;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,14 +60,19 @@ final class LateFunctions {
   }
 
   /** {@code function} is null unless the late input is the command itself. */
-  void addLateInput(
-      ShardRegistration registration, ChainRoot typeRoot, @Nullable MethodBinding function) {
+  void addLateInput(ChainRoot typeRoot, @Nullable MethodBinding function) {
     removeExpiredEntries();
     long nowNanos = clock.getNanoTime();
     nextExpiryNanos = entries.isEmpty() ? nowNanos + RETENTION_NANOS : nextExpiryNanos;
     Entry entry = entries.computeIfAbsent(typeRoot, _ -> new Entry());
     entry.function = function == null ? entry.function : function;
     entry.lateNanos = nowNanos;
+  }
+
+  /** Tells the gateways that a function of {@link #addLateInput} has a queue. */
+  void reportFunction(ShardRegistration registration, ChainRoot typeRoot) {
+    Entry entry = Objects.requireNonNull(entries.get(typeRoot));
+    long nowNanos = clock.getNanoTime();
     if (nowNanos - entry.reportNanos >= REPORT_INTERVAL_NANOS) {
       entry.reportNanos = nowNanos;
       registration.sendIfConnected(new WorkerMessage.QueuedFunctions(List.of(typeRoot)));
