@@ -34,6 +34,7 @@ export default [
       "tests/system/src/test/js/**",
       "tests/*/*.js",
       "benchmark/colyseus/*.js",
+      "benchmark/peers/{restate,workerd}/**",
     ],
     languageOptions: { globals: { ...globals.node, ...globals.browser } },
   },
