@@ -198,7 +198,9 @@ public final class StoreNode implements AutoCloseable {
                   () ->
                       new ClusterRouter(
                           loop,
-                          new OffloadedNetwork(network, resources.getChannelLoop(groupId)),
+                          new OffloadedNetwork(
+                              new ClockedNetwork(network.selectService(ClockedNetwork.SERVICE_ID)),
+                              resources.getChannelLoop(groupId)),
                           List.of(config.getAddress())),
                   meterRegistry,
                   () -> factory.getHeapBytes() / coordinator.getHostedShardCount(),

@@ -60,7 +60,6 @@ final class WarmUpCluster {
     StoreServer server = new StoreServer(loop, "warm-up", shardMap, ADDRESSES, inputBudget);
     FrameClock frameClock = new FrameClock(loop::getNanoTime);
     frameClock.registerTimers(registry);
-    Network network = new OffloadedNetwork(new MemoryNetwork(server::createListener), loop);
     clockedNetwork =
         new ClockedNetwork(
             new MemoryNetwork(
@@ -73,7 +72,9 @@ final class WarmUpCluster {
                   shardMap,
                   loop,
                   loop,
-                  () -> new ClusterRouter(loop, network, ADDRESSES),
+                  () ->
+                      new ClusterRouter(
+                          loop, new OffloadedNetwork(clockedNetwork, loop), ADDRESSES),
                   registry,
                   () -> HEAP_BYTES,
                   () -> false,

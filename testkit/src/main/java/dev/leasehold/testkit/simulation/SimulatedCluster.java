@@ -264,6 +264,11 @@ public final class SimulatedCluster {
     return scriptLog;
   }
 
+  Network createClockedNetwork() {
+    return new ClockedNetwork(
+        (address, loop, listener) -> network.connect(address + CLOCKED_SUFFIX, loop, listener));
+  }
+
   /** Starts a killed node again, or a new worker or gateway. */
   public void startNode(String name) {
     SimulatedProcess process =
@@ -276,10 +281,7 @@ public final class SimulatedCluster {
       stores.put(name, store);
       store.start();
     } else {
-      Network dataNetwork =
-          new ClockedNetwork(
-              (address, loop, listener) ->
-                  network.connect(address + CLOCKED_SUFFIX, loop, listener));
+      Network dataNetwork = createClockedNetwork();
       Function<EventLoop, ClusterRouter> dataRouterFactory =
           loop -> new ClusterRouter(loop, dataNetwork, storeNames);
       if (name.startsWith(GATEWAY_PREFIX)) {

@@ -68,7 +68,7 @@ final class SimulatedStore {
             task ->
                 process.schedule(
                     5 * cluster.network.drawLatencyNanos(), () -> process.runOnReaderThread(task)),
-            () -> new ClusterRouter(process, cluster.network, cluster.storeNames),
+            () -> new ClusterRouter(process, cluster.createClockedNetwork(), cluster.storeNames),
             process.meters,
             () -> heapBytes,
             () -> cluster.isDiskSpaceLow || cluster.lowDiskShardIds.contains(shardId),

@@ -22,6 +22,9 @@ public final class ClockedAcceptor extends ClockedEndpoint {
   private long minRoundTripNanos = Long.MAX_VALUE / 2;
   private long receiveNanos;
 
+  /** Since the latest frame to the client. */
+  private long receivedBytes;
+
   // A client that holds back its output for a stalled shard needs a frame to learn of the end.
   private boolean isRefreshScheduled;
   private boolean isRefreshDue;
@@ -37,6 +40,7 @@ public final class ClockedAcceptor extends ClockedEndpoint {
   @Override
   void countMessage(byte[] message) {
     clock.countMessage(Frame.peekGroupId(message));
+    receivedBytes += message.length;
   }
 
   @Override
@@ -80,7 +84,9 @@ public final class ClockedAcceptor extends ClockedEndpoint {
 
   private void sendDueFrame(long nowNanos) {
     collectMessages(_ -> false);
-    long periodNanos = clock.shortenPeriod(clock.countSentFrame(nowNanos), getMessageBytes());
+    long periodNanos =
+        clock.shortenPeriod(clock.countSentFrame(nowNanos), getMessageBytes() + receivedBytes);
+    receivedBytes = 0;
     boolean hasPermit = clock.hasPermit();
     long stalledShards = clock.getStalledShards();
     isRefreshDue = false;

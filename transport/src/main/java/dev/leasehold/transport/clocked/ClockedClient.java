@@ -5,9 +5,9 @@ import dev.leasehold.transport.FrameSource;
 import java.util.function.Predicate;
 
 /**
- * An executor's or gateway thread's end of a clocked connection. Each frame of the store node
- * permits one frame back, which is sent once no source is busy, or after half a period. Unused
- * permits are kept, so at a low load nothing waits.
+ * An executor's, gateway thread's or other leader's end of a clocked connection. Each frame of the
+ * store node permits one frame back, which is sent once no source is busy, or after half a period.
+ * Unused permits are kept, so at a low load nothing waits.
  */
 final class ClockedClient extends ClockedEndpoint {
   private final Predicate<FrameSource> isHeld = this::isHeld;

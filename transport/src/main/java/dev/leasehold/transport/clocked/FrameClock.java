@@ -213,8 +213,8 @@ public final class FrameClock {
     }
 
     /**
-     * Returns the part of {@code periodNanos} that follows a frame of {@code byteCount} bytes. The
-     * total wait of all messages is least, for a given number of frames, if each connection's
+     * Returns the part of {@code periodNanos} that follows an exchange of {@code byteCount} bytes.
+     * The total wait of all messages is least, for a given number of frames, if each connection's
      * period is inversely proportional to the size of its frames.
      */
     long shortenPeriod(long periodNanos, long byteCount) {
@@ -223,7 +223,7 @@ public final class FrameClock {
       long shards = getUsedShards();
       do {
         ShardPace pace = getFirstPace(shards);
-        pace.countSentBytes(byteCount);
+        pace.countBytes(byteCount);
         shortenedNanos = Math.max(shortenedNanos, pace.shortenPeriod(periodNanos, meanFrameBytes));
         shards &= shards - 1;
       } while (shards != 0);

@@ -57,7 +57,7 @@ final class ShardPace {
   private final Executor sequencer;
   private final BooleanSupplier isLeading;
   private final LongAdder sentCount = new LongAdder();
-  private final LongAdder sentBytes = new LongAdder();
+  private final LongAdder exchangedBytes = new LongAdder();
 
   /** The number of round trips with a high queueing delay, minus the number of the others. */
   private final LongAdder delayBalance = new LongAdder();
@@ -121,8 +121,8 @@ final class ShardPace {
     sentCount.increment();
   }
 
-  void countSentBytes(long byteCount) {
-    sentBytes.add(byteCount);
+  void countBytes(long byteCount) {
+    exchangedBytes.add(byteCount);
   }
 
   /** See {@link FrameClock.Client#shortenPeriod}. It does not undo the period of contention. */
@@ -175,7 +175,7 @@ final class ShardPace {
     boolean isBusy = frameCount * 1e9 > (double) IDLE_FRAMES_PER_SECOND * elapsedNanos;
     if (frameCount > 0) {
       double meanBytes = meanFrameBytes;
-      double latestBytes = (double) sentBytes.sumThenReset() / frameCount;
+      double latestBytes = (double) exchangedBytes.sumThenReset() / frameCount;
       meanFrameBytes = meanBytes + (latestBytes - meanBytes) / SMOOTHING_DIVISOR;
     }
     long period = periodNanos;
