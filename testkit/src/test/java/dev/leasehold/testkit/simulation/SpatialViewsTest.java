@@ -117,6 +117,40 @@ class SpatialViewsTest extends SignalTestBase {
   }
 
   @Test
+  void updatesDistantZonesAtDifferentTimesButEachClientOncePerFrame() {
+    putEntities(0, "'p/ann':{'position':{'x':10},'speed':0.1}");
+    putEntities(2, "'orc':{'position':{'x':580},'speed':0.1}");
+    putEntities(3, "'p/bob':{'position':{'x':650},'speed':0.1}");
+    Watcher ann = watchNearby(0, "p/ann");
+    Watcher bob = watchNearby(3, "p/bob");
+    runMillis(500);
+    int annCount = ann.updates.size();
+    cluster.runUntil("Ann has the next frame", () -> ann.updates.size() > annCount);
+    int bobCount = bob.updates.size();
+
+    runMillis(6);
+    assertThat(bob.updates).hasSize(bobCount);
+    runMillis(1000);
+
+    assertThat(bob.updates.subList(bobCount, bob.updates.size()))
+        .hasSize(10)
+        .allMatch(update -> update.patch().size() == 2);
+  }
+
+  @Test
+  void removesEntityThatJumpsAwayWhileOwnZoneIsStill() {
+    putEntities(0, "'p/ann':{'position':{'x':190}}");
+    putEntities(1, "'orc':{'position':{'x':210}},'dog':{'position':{'x':390},'speed':0.1}");
+    Watcher ann = watchNearby(0, "p/ann");
+    assertThat(readPositions(ann)).containsKey("orc");
+
+    putEntities(1, "'orc':{'position':{'x':380}}");
+    runMillis(200);
+
+    assertThat(readPositions(ann)).containsOnlyKeys("p/ann");
+  }
+
+  @Test
   void convergesToEntitiesWithinRadius() {
     SplittableRandom random = new SplittableRandom(7);
     Map<String, Watcher> watchers = new TreeMap<>();
