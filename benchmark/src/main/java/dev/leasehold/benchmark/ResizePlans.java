@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
 
 /** Plans the phases that add and remove workers. */
 record ResizePlans(TargetCluster cluster) {
-  /** Objects are even once no added worker has less than this fraction of the mean. */
+  /** Objects are even once only the hot object's owner and successor have less of the mean. */
   private static final double MIN_EVEN_FRACTION = 2.0 / 3;
 
   private static final Duration EVEN_TIMEOUT = Duration.ofSeconds(90);
@@ -67,11 +67,15 @@ record ResizePlans(TargetCluster cluster) {
                     node -> node.path("activeObjectCount").longValue()));
     double meanCount = counts.values().stream().collect(Collectors.averagingLong(count -> count));
     List<String> lightNames =
-        addedNames.stream()
+        counts.keySet().stream()
             .filter(name -> counts.getOrDefault(name, 0L) < MIN_EVEN_FRACTION * meanCount)
             .toList();
-    return counts.size() == cluster.listWorkers().size()
-        && (lightNames.isEmpty()
-            || (lightNames.size() == 1 && lightNames.getFirst().equals(findHotWorker.get())));
+    if (counts.size() != cluster.listWorkers().size() || lightNames.size() > 2) {
+      return false;
+    }
+    // The successor was chosen before the addition.
+    String hotName = findHotWorker.get();
+    List<String> others = lightNames.stream().filter(name -> !name.equals(hotName)).toList();
+    return others.size() <= 1 && others.stream().noneMatch(addedNames::contains);
   }
 }
