@@ -45,7 +45,7 @@ violation or a failed command. They include the planner and this version's chang
 
 ## What stands in the way
 
-Every target is missed: 0.5 s for a worker, 0.8 s for a leader, 1.3 s for silence, and twice the steady p99 (it is 2.3 to 4.1 times).
+Later changes to the leader are in [leader-warm-up](../store/leader-warm-up.md) and [lease-hashes](../store/lease-hashes.md). Until then, every target was missed: 0.5 s for a worker, 0.8 s for a leader, 1.3 s for silence, and twice the steady p99 (it is 2.3 to 4.1 times).
 
 - **The lease is now the first half:** copies are mostly ready by their grants. The sequencer then needs 50 to 90 ms for the command and the grants.
 - **Executors take 0.1 to 0.2 s from the grants to the last load,** for about 1,100 objects each at 25 µs. The guess is their wait for a processor, deoptimized code and a young collection on one of 19.
@@ -55,3 +55,23 @@ Every target is missed: 0.5 s for a worker, 0.8 s for a leader, 1.3 s for silenc
 - **A killed process frees its memory before it closes any socket.** With 1.3 to 1.7 GB, 85% of it in huge pages, that took 0.2 s on contended cores. We had guessed that the order
   of descriptors explained late suspicions; it is the smaller part. A thread with a descriptor table of its own could close a socket within milliseconds.
 - [The auction house's successor](standbys.md#result) is overloaded.
+
+## With a warm leader
+
+b338d2e4 at scale 1 with 515,000 objects and built-in gateways, on 32 vCPUs: `--warm-up 52 --faults store-kill,worker-kill,auction-kill`. The worker was killed 5 s after a store node's restart, so one follower had no cached logs.
+Three runs had C2's uncommon traps turned off on the store nodes (marked *). None had a violation.
+
+| Seconds from the signal | Six runs |
+|---|---|
+| **A worker is killed: Recovery** | **0.97, 0.95, 1.17; 0.78\*, 1.06\*, 1.05\*** |
+| Suspected; expiry proposed | 0.05 to 0.15; 0.22 to 0.25 |
+| Grants sent | 0.27, 0.30, 0.27; 0.30\*, 0.28\*, 0.34\* |
+| Copies prepared: half of the workers; the last | 0.27 to 0.31; 0.30 to 0.39 |
+| Loaded: half; the last | 0.37 to 0.44; 0.49 to 0.59 |
+| All writes | 0.57 to 0.72 |
+| Unaffected commands, p99 | 299 to 442 ms |
+| **The auction house's worker is killed: Recovery** | **1.01, 0.71, 0.82; 8.14\*, 4.06\*, 4.14\*** |
+| Loaded; its first write | 0.21 to 0.25; 0.46 to 1.39 |
+
+**A worker's failover gained nothing.** Its leader's part is short either way, and the rest waits for processors: 50 threads were runnable on 32 cores, against 20 to 28 in the steady state. The copies are ready no sooner than the grants, so a shorter lease would not help on one machine.
+At scale 0.2, young collections of 80 to 120 ms fell into each failover, which probably explains the last worker. The house's successor refused calls in four runs; it had no [reserve](placement-planner.md#a-hot-objects-successor) yet. Why the starred runs were worse is not known.
