@@ -90,6 +90,9 @@ final class RunQueue implements Work {
 
   @Override
   public long runNext() {
+    if (activations.isEmpty()) {
+      return 0;
+    }
     if (prefetchedCount == 0) {
       prefetchGroup();
     }

@@ -249,6 +249,9 @@ final class Scheduler {
     @Override
     public long runNext() {
       long startNanos = clock.getNanoTime();
+      if (steps.isEmpty()) {
+        return 0;
+      }
       steps.removeFirst().run();
       return getCostNanos(startNanos);
     }

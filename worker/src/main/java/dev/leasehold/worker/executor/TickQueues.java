@@ -2,7 +2,6 @@ package dev.leasehold.worker.executor;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +45,8 @@ final class TickQueues implements Work {
 
   @Override
   public long runNext() {
-    return Objects.requireNonNull(findNextQueue()).runNext();
+    RunQueue next = findNextQueue();
+    return next == null ? 0 : next.runNext();
   }
 
   private RunQueue getQueue(ShardRegistration registration) {

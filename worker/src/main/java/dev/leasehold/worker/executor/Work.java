@@ -4,6 +4,9 @@ package dev.leasehold.worker.executor;
 interface Work {
   boolean isPending();
 
-  /** Makes one visit, and returns its cost in nanoseconds. Requires {@link #isPending}. */
+  /**
+   * Runs the next item, and returns its cost in nanoseconds. Returns 0 if none is pending: the
+   * renewal of a lease, on another thread, can change that directly after {@link #isPending}.
+   */
   long runNext();
 }
