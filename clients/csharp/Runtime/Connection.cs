@@ -31,6 +31,10 @@ namespace Leasehold
     internal sealed class Connection
     {
         private const int PingAfterIntervals = 2;
+
+        /// <summary>While a call waits, each answered ping doubles the time to the next, up to about 2 s.</summary>
+        private const int MaxGraceIntervals = 12;
+
         private const int IdlePingAfterMs = 2000;
         private const int MaxRoundTripMs = 2000;
 
@@ -77,6 +81,10 @@ namespace Leasehold
 
         private long nextRequestId = 1;
         private int silentIntervalCount;
+
+        /// <summary>The intervals after a message that do not count as silence. A new request ends them.</summary>
+        private int graceIntervalCount;
+
         private double idleMs;
         private long lastPingOffset;
         private long roundTripMs;
@@ -104,6 +112,7 @@ namespace Leasehold
         {
             long id = nextRequestId++;
             if (IsClosed) return id;
+            if (op != "ping") EndGrace();
             var request = new JObject(new JProperty("id", id), new JProperty("op", op), members.Properties());
             byte[] bytes = Encoding.UTF8.GetBytes(request.ToString(Formatting.None));
             requests[id] = new PendingRequest
@@ -186,7 +195,7 @@ namespace Leasehold
                     ReportFailure($"closed with code {(int?)part.CloseStatus} {part.CloseStatusDescription}");
                 }
                 if (IsClosed) return;
-                silentIntervalCount = 0;
+                silentIntervalCount = -graceIntervalCount;
                 idleMs = 0;
                 listener.OnInput(this);
                 message.Write(buffer, 0, part.Count);
@@ -236,14 +245,25 @@ namespace Leasehold
             loop.Schedule(pingIntervalMs, CheckLiveness);
             if (requests.Count == 0)
             {
+                EndGrace();
                 idleMs += pingIntervalMs;
                 if (idleMs >= IdlePingAfterMs) SendPing();
                 return;
             }
-            if (++silentIntervalCount >= PingAfterIntervals && pingOffsets.Count == 0) SendPing();
+            if (++silentIntervalCount >= PingAfterIntervals && pingOffsets.Count == 0)
+            {
+                graceIntervalCount = Math.Min(2 * graceIntervalCount + PingAfterIntervals, MaxGraceIntervals);
+                SendPing();
+            }
             long uploadBytes = Math.Max(0, (pingOffsets.Count == 0 ? sentBytes : pingOffsets.Peek()) - confirmedBytes);
             long transferMs = 2 * roundTripMs + uploadBytes / MinUploadBytesPerMs;
             listener.OnSilence(this, silentIntervalCount - (long)(transferMs / pingIntervalMs));
+        }
+
+        private void EndGrace()
+        {
+            graceIntervalCount = 0;
+            silentIntervalCount = Math.Max(0, silentIntervalCount);
         }
 
         private void SendPing()

@@ -22,6 +22,8 @@
  */
 
 const PING_AFTER_INTERVALS = 2;
+/** While a call waits, each answered ping doubles the time to the next, up to about 2 s. */
+const MAX_GRACE_INTERVALS = 12;
 const IDLE_PING_AFTER_MS = 2000;
 const MAX_ROUND_TRIP_MS = 2000;
 /** The round trip is a decaying maximum, so that one fast response does not hide a link's jitter. */
@@ -45,6 +47,8 @@ export class Connection {
   #requests = new Map();
   #nextRequestId = 1;
   #silentIntervalCount = 0;
+  /** The intervals after a message that do not count as silence. A new request ends them. */
+  #graceIntervalCount = 0;
   #idleMs = 0;
   /** @type {number[]} The `#sentLength` before each unanswered ping. */
   #pingOffsets = [];
@@ -80,6 +84,10 @@ export class Connection {
     if (this.#state !== "open") return id;
     const text = JSON.stringify({ id, op, ...members });
     const isImmediate = op === "ping" || op === "authenticate";
+    if (op !== "ping") {
+      this.#graceIntervalCount = 0;
+      this.#silentIntervalCount = Math.max(0, this.#silentIntervalCount);
+    }
     this.#requests.set(id, {
       handler,
       isImmediate,
@@ -133,7 +141,7 @@ export class Connection {
   /** @param {string | ArrayBuffer} data A binary message is an update of a spatial view, or a leading part of the next text message. */
   #receiveData(data) {
     if (this.#state === "closed") return;
-    this.#silentIntervalCount = 0;
+    this.#silentIntervalCount = -this.#graceIntervalCount;
     this.#idleMs = 0;
     this.#listener.onInput();
     if (typeof data !== "string") {
@@ -175,11 +183,15 @@ export class Connection {
   #checkLiveness(intervalMs) {
     if (this.#state !== "open") return;
     if (this.#requests.size === 0) {
+      this.#silentIntervalCount = this.#graceIntervalCount = 0;
       this.#idleMs += intervalMs;
       if (this.#idleMs >= IDLE_PING_AFTER_MS) this.#sendPing();
       return;
     }
-    if (++this.#silentIntervalCount >= PING_AFTER_INTERVALS && this.#pingOffsets.length === 0) this.#sendPing();
+    if (++this.#silentIntervalCount >= PING_AFTER_INTERVALS && this.#pingOffsets.length === 0) {
+      this.#graceIntervalCount = Math.min(2 * this.#graceIntervalCount + PING_AFTER_INTERVALS, MAX_GRACE_INTERVALS);
+      this.#sendPing();
+    }
     const uploadLength = Math.max(0, (this.#pingOffsets[0] ?? this.#sentLength) - this.#confirmedLength);
     const transferMs = 2 * this.#roundTripMs + uploadLength / MIN_UPLOAD_CHARACTERS_PER_MS;
     this.#listener.onSilence(this.#silentIntervalCount - Math.floor(transferMs / intervalMs));

@@ -15,6 +15,7 @@ class FakeSocket {
   isSilent = false;
   ignoresCalls = false;
   isClosed = false;
+  pingCount = 0;
   /** @type {object} */
   callResponse = { result: 7, version: 1 };
   /** The time at which all earlier data has been transferred. */
@@ -28,6 +29,7 @@ class FakeSocket {
   /** @param {string} text */
   send(text) {
     const { id, op } = JSON.parse(text);
+    if (op === "ping") this.pingCount += 1;
     if (op === "call" && this.ignoresCalls) return;
     const response = op === "call" ? this.callResponse : { result: { subject: "player/1", serverTime: 0 } };
     this.idleAtMs = Math.max(this.idleAtMs, Date.now()) + text.length / this.charactersPerMs;
@@ -134,6 +136,19 @@ test("opens no connection for a pause of 200 ms during a long call", async (cont
     sockets[0].idleAtMs = Date.now() + 200;
   }
   assert.equal(sockets.length, 1);
+});
+
+test("pings ever more rarely while a call waits, and at once for a new call", async (context) => {
+  const { client, sockets, advanceTime, measureCall } = createFixture(context, (index) => ({
+    ignoresCalls: index === 0,
+  }));
+  client.call("orc/1", "hit").catch(() => {});
+  await advanceTime(9000);
+  assert.ok(sockets[0].pingCount <= 7, `${sockets[0].pingCount} pings`);
+
+  sockets[0].isSilent = true;
+  const { outcome, durationMs } = await measureCall();
+  assert.ok(outcome === 7 && durationMs <= 750, `${outcome} after ${durationMs} ms`);
 });
 
 test("keeps one connection on a link whose round trip varies from 50 to 900 ms", async (context) => {

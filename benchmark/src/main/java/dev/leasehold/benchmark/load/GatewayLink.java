@@ -20,6 +20,7 @@ final class GatewayLink {
 
   // These follow the defaults of the client libraries.
   private static final int CHECKS_BEFORE_PING = 3;
+  private static final int MAX_GRACE_CHECKS = 18;
   private static final int CHECKS_BEFORE_DISCONNECT = 6;
   private static final int MAX_TIMEOUT_SHIFT = 4;
   private static final long SUSPICION_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -49,6 +50,10 @@ final class GatewayLink {
   private @Nullable URI gatewayUrl;
   private @Nullable URI alternativeUrl;
   private int silentCheckCount;
+
+  /** The checks after a message that do not count as silence. A new request ends them. */
+  private int graceCheckCount;
+
   private int silentGatewayCount;
   private long suspectedAtNanos;
   private boolean isPingPending;
@@ -91,6 +96,12 @@ final class GatewayLink {
   }
 
   void sendText(String text) {
+    graceCheckCount = 0;
+    silentCheckCount = Math.max(0, silentCheckCount);
+    writeText(text);
+  }
+
+  private void writeText(String text) {
     environment.pool().send(socketId, ByteBufUtil.writeUtf8(ByteBufAllocator.DEFAULT, text));
   }
 
@@ -108,7 +119,8 @@ final class GatewayLink {
     if (++silentCheckCount >= CHECKS_BEFORE_PING && !isPingPending) {
       isPingPending = true;
       pingSentNanos = environment.getTimeNanos();
-      sendText("{\"id\":\"ping\",\"op\":\"ping\"}");
+      graceCheckCount = Math.min(2 * graceCheckCount + CHECKS_BEFORE_PING, MAX_GRACE_CHECKS);
+      writeText("{\"id\":\"ping\",\"op\":\"ping\"}");
     } else if (silentCheckCount >= maxCheckCount && alternativeState == AlternativeState.NONE) {
       silentGatewayCount++;
       suspectedAtNanos = environment.getTimeNanos();
@@ -155,7 +167,7 @@ final class GatewayLink {
 
   /** Handles {@code message} unless it is the response to a call, and returns whether it did. */
   boolean handleMessage(JsonNode message) {
-    silentCheckCount = 0;
+    silentCheckCount = -graceCheckCount;
     closeOtherSocket();
     if (silentGatewayCount > 0
         && environment.getTimeNanos() - suspectedAtNanos > SUSPICION_MEMORY_NANOS) {

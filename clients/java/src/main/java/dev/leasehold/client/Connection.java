@@ -34,6 +34,10 @@ final class Connection {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(40);
 
   private static final int PING_AFTER_INTERVALS = 2;
+
+  /** While a call waits, each answered ping doubles the time to the next, up to about 2 s. */
+  private static final int MAX_GRACE_INTERVALS = 12;
+
   private static final long IDLE_PING_AFTER_MILLIS = 2000;
   private static final long MAX_ROUND_TRIP_MILLIS = 2000;
 
@@ -92,6 +96,10 @@ final class Connection {
 
   private long nextRequestId = 1;
   private int silentIntervalCount;
+
+  /** The intervals after a message that do not count as silence. A new request ends them. */
+  private int graceIntervalCount;
+
   private long idleMillis;
   private long lastPingOffset;
   private long roundTripMillis;
@@ -127,6 +135,9 @@ final class Connection {
   /** Returns the ID that the request got. */
   long sendRequest(ObjectNode request, Consumer<JsonNode> responseHandler) {
     long requestId = nextRequestId++;
+    if (!request.path("op").asText().equals("ping")) {
+      endGrace();
+    }
     // The ID comes first, so that the server can attribute an error in the rest of the message.
     String text = Json.MAPPER.createObjectNode().put("id", requestId).setAll(request).toString();
     requests.put(
@@ -180,6 +191,7 @@ final class Connection {
       return;
     }
     if (requests.isEmpty()) {
+      endGrace();
       idleMillis += intervalMillis;
       if (idleMillis >= IDLE_PING_AFTER_MILLIS) {
         sendPing();
@@ -187,12 +199,19 @@ final class Connection {
       return;
     }
     if (++silentIntervalCount >= PING_AFTER_INTERVALS && pingOffsets.isEmpty()) {
+      graceIntervalCount =
+          Math.min(2 * graceIntervalCount + PING_AFTER_INTERVALS, MAX_GRACE_INTERVALS);
       sendPing();
     }
     long uploadLength =
         Math.max(0, (pingOffsets.isEmpty() ? sentLength : pingOffsets.element()) - confirmedLength);
     long transferMillis = 2 * roundTripMillis + uploadLength / MIN_UPLOAD_CHARACTERS_PER_MILLI;
     listener.onSilence(this, silentIntervalCount - transferMillis / intervalMillis);
+  }
+
+  private void endGrace() {
+    graceIntervalCount = 0;
+    silentIntervalCount = Math.max(0, silentIntervalCount);
   }
 
   private void sendPing() {
@@ -284,7 +303,7 @@ final class Connection {
       return CompletableFuture.runAsync(
           () -> {
             if (!closed) {
-              silentIntervalCount = 0;
+              silentIntervalCount = -graceIntervalCount;
               idleMillis = 0;
               listener.onInput(Connection.this);
               webSocket.request(1);
