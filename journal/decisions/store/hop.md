@@ -1,6 +1,6 @@
 # The timers and thread handoffs of a hop
 
-Version: 0.5.0.
+Version: 0.5.0. Continued in [A leader's packets and wake-ups](leader-packets.md).
 
 ## Problem
 
