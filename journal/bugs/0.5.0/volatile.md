@@ -52,3 +52,11 @@ A first version also confirmed the settings of each attachment. That one message
 It was documented, but a client that compares versions would keep the old value.
 
 **Fix.** An object whose type has views begins a new version when it adopts a release. That costs one record per object and deployment, at the object's next use. `ViewChecker` no longer excuses a new release.
+
+## A replaced link delivered old signals after new ones
+
+**Found by** `simulate --volatile --moves --seed 1076`, one of its first 300 seeds.
+
+**Cause.** A gateway gave up a stalled link and opened another to the same executor. That still had the first one open, and ran its signals when they arrived.
+
+**Fix.** A link begins with its gateway thread's ID and a rising number, and the executor keeps only the latest.

@@ -33,6 +33,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -95,7 +96,8 @@ public final class GatewayServer implements AutoCloseable {
     AssetRoutes.register(routes);
     for (ClusterRouter router : routers) {
       var nettyLoop = ((NettyEventLoop) router.getLoop()).getNettyLoop();
-      Forwarder forwarder = new Forwarder(router.getLoop(), links, directNetwork);
+      Forwarder forwarder =
+          new Forwarder(router.getLoop(), links, directNetwork, UUID.randomUUID().toString());
       ObjectApi api =
           new ObjectApi(
               router.getLoop(),

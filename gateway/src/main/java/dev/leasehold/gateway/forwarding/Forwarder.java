@@ -61,14 +61,17 @@ public final class Forwarder implements Link.Listener {
 
   /** Creates a forwarder that can reach no executor directly. */
   public Forwarder(EventLoop loop, ShardLinks links) {
-    this(loop, links, (_, _, listener) -> loop.execute(listener::onClosed));
+    this(loop, links, (_, _, listener) -> loop.execute(listener::onClosed), "");
   }
 
-  /** {@code directNetwork} connects to the address of an {@code OwnerAddress}. */
-  public Forwarder(EventLoop loop, ShardLinks links, Network directNetwork) {
+  /**
+   * {@code directNetwork} connects to the address of an {@code OwnerAddress}. {@code threadId} is
+   * that of a {@code DirectMessage.OpenLink}.
+   */
+  public Forwarder(EventLoop loop, ShardLinks links, Network directNetwork, String threadId) {
     this.loop = loop;
     this.links = links;
-    routes = new OwnerRoutes(loop, directNetwork, this);
+    routes = new OwnerRoutes(loop, directNetwork, threadId, this);
     spatialWatches = new SpatialWatches(loop, this);
   }
 

@@ -34,6 +34,7 @@ public final class OwnerRoutes implements DirectClient {
   final EventLoop loop;
   final Forwarder forwarder;
   private final Network network;
+  private final String threadId;
   private final Map<String, OwnerRoute> routes = new LinkedHashMap<>();
   private final Map<String, OwnerLink> links = new HashMap<>();
   private long lastId;
@@ -42,7 +43,8 @@ public final class OwnerRoutes implements DirectClient {
   /** The size of the signals that wait for their routes. */
   long waitingBytes;
 
-  OwnerRoutes(EventLoop loop, Network network, Forwarder forwarder) {
+  OwnerRoutes(EventLoop loop, Network network, String threadId, Forwarder forwarder) {
+    this.threadId = threadId;
     this.loop = loop;
     this.network = network;
     this.forwarder = forwarder;
@@ -117,6 +119,7 @@ public final class OwnerRoutes implements DirectClient {
     if (link == null) {
       link = new OwnerLink(address);
       links.put(address, link);
+      link.direct.send(new DirectMessage.OpenLink(threadId, ++lastId));
       network.connect(address, loop, link.direct);
       link.scheduleIdleCheck();
     }

@@ -13,6 +13,15 @@ import java.util.List;
 public sealed interface DirectMessage {
   Codec<DirectMessage> CODEC = Codec.of(DirectMessage.class);
 
+  /**
+   * Gateway to executor, as a link's first message. The executor closes the thread's links with a
+   * lower {@code linkNumber}, whose delayed signals would otherwise run after later ones.
+   *
+   * @param threadId differs from that of every other gateway thread, also after a restart
+   */
+  @Tag(426)
+  record OpenLink(String threadId, long linkNumber) implements DirectMessage {}
+
   /** Gateway to executor: opens a route. Its ID is never reused on the link. */
   @Tag(0)
   record OpenRoute(long routeId, String objectId, long epoch) implements DirectMessage {}

@@ -32,7 +32,7 @@ class SimulatedApiNode {
         new LeaseRenewer(
             process.name, role, /* zone= */ null, leaseRouter, routerFactory.apply(process));
     links = new GatewayLinks(renewer);
-    forwarder = new Forwarder(process, links, network);
+    forwarder = new Forwarder(process, links, network, process.name + "@" + process.getNanoTime());
     forwarderRouter = routerFactory.apply(process);
     links.addRouter(forwarderRouter);
     typeCalls = new TypeCalls(forwarder, forwarderRouter);

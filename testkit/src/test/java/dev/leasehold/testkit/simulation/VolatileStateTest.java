@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.leasehold.protocol.object.DirectMessage;
 import dev.leasehold.protocol.object.ObjectReply;
+import dev.leasehold.protocol.object.Signal;
 import dev.leasehold.protocol.release.Release;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.WorldSettings;
 import dev.leasehold.script.ScriptEngine;
+import dev.leasehold.transport.DirectLink;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -409,6 +412,49 @@ class VolatileStateTest extends SignalTestBase {
     runMillis(1000);
 
     assertThat(notes.getValue()).isEqualTo("[1,3]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dropsDelayedSignalsOfReplacedLink(boolean delaysOpening) {
+    DirectLink earlier = connectToOwner();
+    DirectLink later = connectToOwner();
+    if (!delaysOpening) {
+      openRoute(earlier, 1);
+    }
+    openRoute(later, 2);
+    later.send(new DirectMessage.Send(1, new Signal("note", new byte[] {'2'}, "service", false)));
+    runMillis(20);
+
+    if (delaysOpening) {
+      openRoute(earlier, 1);
+    }
+    earlier.send(new DirectMessage.Send(1, new Signal("note", new byte[] {'1'}, "service", false)));
+    runMillis(20);
+
+    assertThat(callMethod("box/1", "notes", "{}")).isEqualTo("[2]");
+  }
+
+  private DirectLink connectToOwner() {
+    SimulatedProcess process = cluster.gateways.get(GATEWAY).process;
+    DirectLink link =
+        new DirectLink(
+            process,
+            new DirectLink.Handler() {
+              @Override
+              public void onMessage(DirectMessage message) {}
+
+              @Override
+              public void onClosed() {}
+            });
+    cluster.network.connect(findOwner("box/1") + "/direct", process, link);
+    return link;
+  }
+
+  private void openRoute(DirectLink link, int linkNumber) {
+    link.send(new DirectMessage.OpenLink("thread", linkNumber));
+    link.send(new DirectMessage.OpenRoute(1, "box/1", /* epoch= */ 1));
+    runMillis(20);
   }
 
   @Test

@@ -8,14 +8,22 @@ import dev.leasehold.transport.Connection;
 import dev.leasehold.transport.DirectLink;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Passes the messages of an executor's direct links to its activations. */
 final class DirectLinkServer {
+  /** How long the number of a closed link keeps its thread's earlier links out. */
+  private static final long LINK_RETENTION_NANOS = 600_000_000_000L;
+
   private final ExecutorContext context;
   private final Scheduler scheduler;
   private final ShardRegistrations registrations;
   private final ReleasedStates releasedStates;
+
+  /** By {@link DirectMessage.OpenLink#threadId}. */
+  private final Map<String, Gateway> latestLinks = new HashMap<>();
 
   // Both count down, so that they differ from the numbers that leaders assign.
   private int lastGatewayNumber;
@@ -51,12 +59,15 @@ final class DirectLinkServer {
     private final DirectLink link = new DirectLink(context.getLoop(), this);
     private final int number = --lastGatewayNumber;
     private final Long2ObjectMap<DirectRoute> routes = new Long2ObjectOpenHashMap<>();
+    private String threadId = "";
+    private long linkNumber;
 
     @Override
     public void onMessage(DirectMessage message) {
       switch (message) {
         case DirectMessage.Send(long routeId, Signal signal) ->
             acceptSignal(routes.get(routeId), signal);
+        case DirectMessage.OpenLink request -> replaceEarlierLink(request);
         case DirectMessage.OpenRoute request -> openRoute(request);
         case DirectMessage.CloseRoute(long routeId) -> closeRoute(routes.remove(routeId));
         case DirectMessage.Watch watch -> addWatch(routes.get(watch.routeId()), watch);
@@ -79,6 +90,23 @@ final class DirectLinkServer {
     public void onClosed() {
       routes.values().forEach(this::closeRoute);
       routes.clear();
+      if (equals(latestLinks.get(threadId))) {
+        context.getLoop().schedule(LINK_RETENTION_NANOS, () -> latestLinks.remove(threadId, this));
+      }
+    }
+
+    private void replaceEarlierLink(DirectMessage.OpenLink request) {
+      threadId = request.threadId();
+      linkNumber = request.linkNumber();
+      Gateway other = latestLinks.get(threadId);
+      if (other != null && other.linkNumber > linkNumber) {
+        link.close();
+        return;
+      }
+      latestLinks.put(threadId, this);
+      if (other != null) {
+        other.link.close();
+      }
     }
 
     private void openRoute(DirectMessage.OpenRoute request) {
