@@ -151,6 +151,14 @@ export async function injectFaults(cluster, workload, seed, endMs, faultNames) {
     "leader-slow": [1, async () => throttleNode(await findLeader())],
     "worker-kill": [1, () => restartNodes([drawElement(cluster.workers)], drawElement(["SIGKILL", "SIGTERM"]))],
     "leader-kill": [1, async () => restartNodes([await findLeader()], drawElement(["SIGKILL", "SIGTERM"]))],
+    "full-restart": [0.6, async () => {
+      await Promise.all(cluster.nodes.map((node) => cluster.stopNode(node)));
+      await sleep(drawElement([0, 3000, 12_000]));
+      cluster.nodes.forEach((node) => cluster.startNode(node));
+      await cluster.waitUntilReady(cluster.nodes);
+      await sleep(drawInteger(2000));
+      if (drawBoolean(0.5)) await disruptNode(drawBoolean(0.5) ? await findLeader() : drawElement(cluster.workers));
+    }],
     "store-kill-all": [0.3, () => restartNodes(cluster.stores, "SIGKILL")],
   };
   const upgradeMs = Date.now() + (endMs - Date.now()) / 3;

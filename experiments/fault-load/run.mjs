@@ -7,7 +7,7 @@ import { deployRelease, injectFaults, runOperatorActions } from "./faults.mjs";
 import { Workload } from "./workload.mjs";
 
 const defaults = { seed: 1, seconds: 120, rate: 30, stores: 3, workers: 2, gateways: 0, shards: 2, executors: 1 };
-const { values } = parseArgs({ options: { ...Object.fromEntries([...Object.keys(defaults), "faults", "upgrade-from"].map((name) => [name, { type: "string" }])), ...Object.fromEntries(["control", "bursts", "keys", "large", "resize", "volatile", "keep"].map((name) => [name, { type: "boolean" }])) } });
+const { values } = parseArgs({ options: { ...Object.fromEntries([...Object.keys(defaults), "faults", "upgrade-from"].map((name) => [name, { type: "string" }])), ...Object.fromEntries(["control", "bursts", "keys", "large", "overload", "resize", "volatile", "keep"].map((name) => [name, { type: "boolean" }])) } });
 const { seed, seconds, rate, stores, workers, gateways, shards, executors } = Object.fromEntries(Object.entries(defaults).map(([name, value]) => [name, Number(values[name] ?? value)]));
 const cluster = new Cluster({ storeCount: stores, workerCount: workers, gatewayCount: gateways, shardCount: shards, executorCount: executors, hasProxies: true });
 cluster.launcher = values["upgrade-from"] ?? cluster.launcher;

@@ -32,8 +32,8 @@ export class Workload {
   lastId = 0;
   isStopped = false;
 
-  constructor(cluster, seed, { bursts: hasBursts, keys: hasPartitionKeys, large: hasLargeStates, volatile: hasVolatile = false, "upgrade-from": earlierLauncher }) {
-    Object.assign(this, { cluster, hasBursts, hasPartitionKeys, hasLargeStates, isUpgrade: Boolean(earlierLauncher), random: createRandom(seed) });
+  constructor(cluster, seed, { bursts: hasBursts, keys: hasPartitionKeys, large: hasLargeStates, overload: hasOverload, volatile: hasVolatile = false, "upgrade-from": earlierLauncher }) {
+    Object.assign(this, { cluster, hasBursts, hasPartitionKeys, hasLargeStates, hasOverload, isUpgrade: Boolean(earlierLauncher), random: createRandom(seed) });
     this.record.objectIds.push(...this.clocks);
     Object.assign(this.record, { hasVolatile, volatileWatches: [] });
   }
@@ -96,6 +96,8 @@ export class Workload {
   generateProgram(self, depth, mayRefuse) {
     const { drawInteger, drawBoolean, drawElement, drawWeighted } = this.random;
     const program = { id: this.createId(), steps: [{ kind: "append", token: this.createId() }] };
+    // Half of the time, the executors get more work than they can do.
+    if (this.hasOverload && Date.now() % 30_000 < 15_000) program.steps.push({ kind: "compute", count: drawElement([0, 100_000, 600_000]) });
     if (mayRefuse && drawBoolean(0.12)) Object.assign(program, { refuses: true, hasCleanup: !this.isUpgrade && drawBoolean(0.15) });
     // The versions differ in what a later turn's refusal undoes.
     if (program.refuses && this.isUpgrade) return program;

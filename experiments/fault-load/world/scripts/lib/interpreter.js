@@ -43,6 +43,7 @@ async function runProgram(ctx, program) {
   if (ctx.state.migrations.length + 1 !== STATE_VERSION) reportViolation(ctx, `R2: stateVersion ${STATE_VERSION} ran on migrations ${ctx.state.migrations}`);
   for (const step of program.steps) {
     if (step.kind === "append") appendToken(ctx, step.token);
+    else if (step.kind === "compute") for (let index = 0; index < step.count; index++) ctx.state.checksum = index;
     else if (step.kind === "pad") ctx.state.padding = Array.from({ length: step.count }, (_, index) => `${program.id}/${index}`.padEnd(1000, "x"));
     else if (step.kind === "send") ctx.send(step.targets.length === 1 ? step.targets[0] : step.targets, "run", createEnvelope(ctx, step.targets, step.program));
     else if (step.kind === "burst") {
