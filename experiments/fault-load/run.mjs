@@ -4,11 +4,12 @@ import { parseArgs } from "node:util";
 import { Cluster, sleep, waitUntil } from "./cluster.mjs";
 import { checkRecord } from "./checker.mjs";
 import { deployRelease, injectFaults, runOperatorActions } from "./faults.mjs";
+import { checkWalkers, startWalkers, stopMessagesOfWalkers } from "./walkers.mjs";
 import { Workload } from "./workload.mjs";
 
-const defaults = { seed: 1, seconds: 120, rate: 30, stores: 3, workers: 2, gateways: 0, shards: 2, executors: 1 };
+const defaults = { seed: 1, seconds: 120, rate: 30, stores: 3, workers: 2, gateways: 0, shards: 2, executors: 1, walkers: 0 };
 const { values } = parseArgs({ options: { ...Object.fromEntries([...Object.keys(defaults), "faults", "upgrade-from"].map((name) => [name, { type: "string" }])), ...Object.fromEntries(["control", "bursts", "keys", "large", "overload", "resize", "volatile", "keep"].map((name) => [name, { type: "boolean" }])) } });
-const { seed, seconds, rate, stores, workers, gateways, shards, executors } = Object.fromEntries(Object.entries(defaults).map(([name, value]) => [name, Number(values[name] ?? value)]));
+const { seed, seconds, rate, stores, workers, gateways, shards, executors, walkers } = Object.fromEntries(Object.entries(defaults).map(([name, value]) => [name, Number(values[name] ?? value)]));
 const cluster = new Cluster({ storeCount: stores, workerCount: workers, gatewayCount: gateways, shardCount: shards, executorCount: executors, hasProxies: true });
 cluster.launcher = values["upgrade-from"] ?? cluster.launcher;
 const workload = new Workload(cluster, seed, values);
@@ -37,6 +38,7 @@ try {
   await cluster.startNodes();
   await deployRelease(cluster, record, 1);
   await workload.startGeneration(0);
+  await startWalkers(cluster, walkers);
   const endMs = Date.now() + seconds * 1000;
   await Promise.all([workload.runLoad(seconds, rate), ...(values.control ? [] : [injectFaults(cluster, workload, seed, endMs, values.faults?.split(",")), runOperatorActions(cluster, workload, seed, endMs, values.resize)])]);
   cluster.proxies.forEach((proxy) => (proxy.delayMs = 0));
@@ -47,6 +49,7 @@ try {
     console.log(`${record.resizes.length} changes of the shards, map version ${(await cluster.sendAdminRequest("shards")).mapVersion}`);
   }
   for (const id of workload.clocks) await cluster.callUntilSuccess(id, "setPeer", { peer: null });
+  await stopMessagesOfWalkers(cluster, walkers);
   const waitUntilIdle = () => waitUntil("the cluster is idle", 90_000, () => cluster.sendAdminRequest("idle").then((body) => body.idle, () => false)).catch((error) => record.runViolations.push(`C30: ${error.message}`));
   // A timer can start further work, so the final read is repeated until no object has changed or has a timer.
   for (let round = 0, isSettled = false; round < 12 && !isSettled && (round === 0 || record.runViolations.length === 0); round++) {
@@ -62,6 +65,8 @@ try {
     await sleep(Math.max(0, ...Object.values(record.finalObjects).flatMap((object) => object.timers.map((timer) => Math.max(1000, timer.dueTimeMs - Date.now())))));
   }
   await Promise.all(workload.clocks.map(checkTickBacklog));
+  // Late ticks run at twice their rate, so the catch-up may take as long as the faults.
+  if (walkers > 0) record.runViolations.push(...(await checkWalkers(cluster, walkers, seconds * 1000 + 60_000)));
   await sleep(3000);
   const letters = Object.values(await cluster.sendAdminRequest("dead-letters")).find(Array.isArray);
   record.runViolations.push(...letters.map((letter) => `C14: dead letter ${JSON.stringify(letter)}`), ...cluster.unexpectedExits);
