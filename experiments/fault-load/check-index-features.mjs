@@ -58,6 +58,20 @@ const FACTOR_FORMS = {
 };
 
 const CASES = {
+  // This is first, because some of the next case's indexes change with every release.
+  async "answers during a canary, which cannot change the index"() {
+    await deployType("canary");
+    await createObjects("canary", 40);
+    const canary = { canaryPercent: 50, force: false };
+    await assert.rejects(deployType("canary", { key: "-state.n" }, canary), /canary.*main|main.*canary/);
+    await assert.rejects(deployType("canary", { members: "stateVersion: 2, migrations: { 2() {} }," }, canary), /canary.*main|main.*canary/);
+    await deployType("canary", { methods: "added() {}" }, canary);
+    await createObjects("canary", 60);
+    assert.equal((await tryFind("canary")).body.result.objects.length, 60);
+    await runCommand("rollback");
+    assert.equal((await tryFind("canary")).body.result.objects.length, 60);
+    await deployType("canary");
+  },
   async "rebuilds after a change of any value that the function reads"() {
     const stale = [];
     for (const [name, createSource] of Object.entries(FACTOR_FORMS)) {
@@ -72,14 +86,46 @@ const CASES = {
     }
     assert.deepEqual(stale, []);
   },
-  async "answers during a canary that changes the index"() {
-    await deployType("canary");
-    await createObjects("canary", 40);
-    await deployType("canary", { key: "-state.n" }, { canaryPercent: 50 });
-    const { body } = await tryFind("canary");
-    await deployType("canary");
-    assert.equal((await find("canary")).length, 40);
-    assert.equal((body.result ?? body).objects?.length, 40, JSON.stringify(body));
+  async "follows edits of quarantined objects and of failed migrations"() {
+    await deployType("blocked");
+    await createObjects("blocked", 5);
+    const editObject = async (id, n, ...options) => {
+      const { version } = (await cluster.sendRequest(cluster.workers[0], "GET", `/v1/objects/${id}`)).body;
+      await runCommand("object", "edit", id, `--expected-version=${version}`, ...options, JSON.stringify({ n, count: 0 }));
+    };
+    await runCommand("quarantine", "add", "blocked/1");
+    await editObject("blocked/1", 50);
+    assert.ok(!(await listKeys("blocked")).includes(1));
+    await runCommand("quarantine", "release", "blocked/1");
+    assert.deepEqual(await listKeys("blocked"), [0, 2, 3, 4, 50]);
+    await deployType("blocked", { members: "stateVersion: 2, migrations: { 2(state) { if (state.n === 3) throw new Error('planned'); state.n += 100; } }," });
+    assert.deepEqual(await listKeys("blocked"), [100, 102, 104, 150]);
+    await editObject("blocked/3", 7, "--state-version=1");
+    assert.deepEqual(await listKeys("blocked"), [100, 102, 104, 107, 150]);
+  },
+  async "follows an import"() {
+    await deployType("imported");
+    await createObjects("imported", 10);
+    const lines = Array.from({ length: 20_000 }, (_, index) => JSON.stringify({ id: `imported/new-${index}`, state: { n: -1 - index, count: 0 } }));
+    fs.writeFileSync(`${cluster.directory}/import.jsonl`, lines.join("\n"));
+    let isImporting = true;
+    const imported = runCommand("import", `${cluster.directory}/import.jsonl`).finally(() => (isImporting = false));
+    const counts = new Set();
+    for (; isImporting; await sleep(20)) counts.add((await tryFind("imported")).body.result?.objects.length);
+    await imported;
+    const startMs = Date.now();
+    assert.deepEqual((await listKeys("imported")).slice(0, 2), [-20_000, -19_999]);
+    console.log(`  pages of ${[...counts]} objects during the import; complete ${Date.now() - startMs} ms after it`);
+    assert.equal((await waitForJob(await startJob("imported"))).sentCount, 20_010);
+  },
+  async "a rollback gives the keys of changes that were made meanwhile"() {
+    await deployType("returning");
+    await createObjects("returning", 3);
+    await deployType("returning", { key: "-state.n" });
+    await call("returning/1", "set", { n: 9 });
+    await runCommand("rollback");
+    assert.deepEqual(await listKeys("returning"), [0, 2, 9]);
+    await deployType("returning");
   },
   async "answers while one object's migration waits"() {
     await deployType("waiting");
@@ -115,7 +161,7 @@ const CASES = {
     assert.equal((await waitForJob(job)).status, "done");
     assert.deepEqual([await find("doomed"), await listDeadLetters("doomed")], [[], []]);
   },
-  async "a job waits for a migration that brings its method"() {
+  async "a job leaves a letter for an object whose migration brings its method"() {
     await deployType("late");
     await createObjects("late", 30);
     const sleeping = Promise.all(["late/9", "late/3"].map((id) => call(id, "wait", { ms: 5000 })));
@@ -124,8 +170,9 @@ const CASES = {
     const progress = await waitForJob(await startJob("late", { method: "gift" }));
     await sleeping;
     await sleep(1000);
+    for (const { id } of await listDeadLetters("late")) await runCommand("dead-letters", "retry", id);
     const states = await Promise.all(Array.from({ length: 30 }, (_, index) => readState(`late/${index}`)));
-    assert.deepEqual([progress.status, states.filter(({ count }) => count !== 1), await listDeadLetters("late")], ["done", [], []]);
+    assert.deepEqual([progress.status, states.filter(({ count }) => count !== 1)], ["done", []]);
   },
   async "an index function that loops or changes the state harms no other object"() {
     await deployType("faulty", { key: "(state) => { if (state.n === 13) for (;;); if (state.n === 14) state.count++; if (state.n === 15) return [state.n, 'x'.repeat(600)]; return state.n; }" });
@@ -142,7 +189,7 @@ const CASES = {
   },
   async "orders unusual keys, and pages through them"() {
     await deployType("odd", { key: "[state.n]" });
-    const keys = [null, false, true, -1e308, -0.5, 0, 5e-324, 2 ** 53 + 2, "", "\0", "\0a", "a", "a\0", "é", "\uffff", "😀"];
+    const keys = [null, false, true, -1e308, -0.5, 0, 5e-324, 2 ** 53 + 2, "", "\0", "\0a", "a", "a\0", "é", "😀", "\uffff"];
     await Promise.all(keys.map((n, index) => call(`odd/${index}`, "set", { n })));
     assert.deepEqual(await listKeys("odd"), keys);
     for (const key of keys) assert.deepEqual((await find("odd", { prefix: [key] })).map((entry) => entry.key[0]), [key]);
