@@ -182,7 +182,8 @@ async function recordImport(cluster, worldDirectory, exportFile, record) {
   const controller = new AbortController();
   const subscription = client.recordEvents(LEDGERS[0], events, controller.signal);
   await client.sendUntilFinal(createOperation(LEDGERS[0], "append", { token: IMPORT_TOKEN }));
-  await waitUntil(async () => events.length > 1, 10_000);
+  // The last exported event is followed by a gap and the new event.
+  await waitUntil(async () => events.length > 2, 10_000);
   controller.abort();
   await subscription;
   record.imported = { snapshot, retries, destroyedCalls, events: events.slice(1) };
