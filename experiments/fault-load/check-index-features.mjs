@@ -214,6 +214,25 @@ const CASES = {
     await runCommand("audit");
     assert.equal((await waitForJob(job)).sentCount, 200);
   },
+  async "a running job and the indexes continue in the importing cluster"() {
+    await deployType("moving");
+    await createObjects("moving", 600);
+    const job = await startJob("moving", { ratePerSecond: 30 });
+    const file = `${cluster.directory}/moving.jsonl`;
+    await runCommand("export", file);
+    assert.equal((await call(job, "getProgress")).status, "running");
+    await cluster.stopNodes({ keepsDirectory: true });
+    for (const name of ["store-1", "admin.token"]) fs.rmSync(`${cluster.directory}/${name}`, { recursive: true });
+    cluster.shardCount = 3;
+    await cluster.startNodes();
+    await deployType("moving");
+    await runCommand("import", file);
+    assert.deepEqual(await listKeys("moving"), Array.from({ length: 600 }, (_, index) => index));
+    assert.equal((await waitForJob(job)).status, "done");
+    await runCommand("wait-idle");
+    const states = await Promise.all(Array.from({ length: 600 }, (_, index) => readState(`moving/${index}`)));
+    assert.deepEqual(states.filter(({ count }) => count !== 1), []);
+  },
 };
 
 await cluster.startNodes();
