@@ -209,3 +209,6 @@ A source names a page in `docs/`, or else a module's README, and a heading; `pro
 | N9 | `object restore` reverts all named objects or none, once, and duplicates no item. Balance differences reach the ledger | backup: Restoring objects |
 | N10 | Ledger entries name method, caller, call ID and release. `history` works for a destroyed item | services: The ledger feed |
 | N11 | An interrupted upgrade from 0.1.0 to 0.4.0 continues, and keeps everything | upgrading |
+| N12 | An index key equals its state's, through edits, exchanges, migrations, restores, imports, rollbacks and range moves | indexes: Guarantees |
+| N13 | A page has every change that was answered before it, and the handler's own; no object twice, and no uncommitted key. A half-built index gives no answer | indexes: Guarantees, Builds |
+| N14 | A bulk send runs exactly once on each object that existed at its start and still does, and at most once on later ones. A retry starts no second job | indexes: Bulk sends |
