@@ -1,5 +1,8 @@
 package dev.leasehold.script.graal;
 
+import com.oracle.truffle.js.nodes.function.AbstractFunctionArgumentsNode;
+import com.oracle.truffle.js.nodes.access.ObjectLiteralNode.ObjectLiteralMemberNode;
+import java.util.ArrayList;
 import com.oracle.truffle.api.frame.VirtualFrame;
 import com.oracle.truffle.api.instrumentation.Tag;
 import com.oracle.truffle.api.nodes.Node;
@@ -40,12 +43,14 @@ import org.jspecify.annotations.Nullable;
 class ScriptNodeFactory extends NodeFactory {
   private final Realm realm;
   private final Object argumentCollector;
+  private final SuspendedSpreads spreads;
 
   ScriptNodeFactory(Realm realm) {
     this.realm = realm;
     argumentCollector =
         realm.createFunction(
             "collectArguments", 0, arguments -> realm.createArray(arguments.toArray()));
+    spreads = new SuspendedSpreads(realm, argumentCollector);
   }
 
   @Override
@@ -193,13 +198,38 @@ class ScriptNodeFactory extends NodeFactory {
 
   @Override
   public JavaScriptNode createFunctionCall(
-      JSContext context, JavaScriptNode callee, JavaScriptNode[] arguments) {
+      JSContext context, JavaScriptNode callee, JavaScriptNode[] writtenArguments) {
+    JavaScriptNode[] arguments = spreads.copyArguments(writtenArguments);
     JavaScriptNode function = restoreReceiver(callee);
     return SuspendingMethodCall.isNeededFor(function, arguments)
         ? new SuspendingMethodCall(
             (JSTargetableNode) function,
             super.createFunctionCall(context, createConstant(argumentCollector), arguments))
         : super.createFunctionCall(context, function, arguments);
+  }
+
+  @Override
+  public JavaScriptNode createFunctionCallWithNewTarget(
+      JSContext context, JavaScriptNode callee, JavaScriptNode[] arguments) {
+    return super.createFunctionCallWithNewTarget(context, callee, spreads.copyArguments(arguments));
+  }
+
+  @Override
+  public AbstractFunctionArgumentsNode createFunctionArguments(
+      JSContext context, JavaScriptNode[] arguments) {
+    return super.createFunctionArguments(context, spreads.copyArguments(arguments));
+  }
+
+  @Override
+  public JavaScriptNode createArrayLiteralWithSpread(JSContext context, JavaScriptNode[] elements) {
+    return super.createArrayLiteralWithSpread(context, spreads.copyElements(elements));
+  }
+
+  @Override
+  @SuppressWarnings("NonApiType") // GraalJS declares the parameter.
+  public JavaScriptNode createObjectLiteral(
+      JSContext context, ArrayList<ObjectLiteralMemberNode> members) {
+    return super.createObjectLiteral(context, new ArrayList<>(spreads.copyMembers(members)));
   }
 
   @Override

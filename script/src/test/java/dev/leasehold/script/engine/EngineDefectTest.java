@@ -162,6 +162,35 @@ class EngineDefectTest {
     assertThat(validateStatement(statement).types()).hasSize(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", INTERPRETED})
+  void spreadsContentsFromBeforeALaterAwait(String prefix) {
+    List<String> expressions =
+        List.of(
+            "({ ...object, next: await change() }).value",
+            "({ ...object, ...(await change()) }).value",
+            "({ ...(await object), [await change()]: 0 }).value",
+            "[...list, await change()][0]",
+            "[...(await list), ...[await change()]][0]",
+            "Math.max(...list, await change())",
+            "((first) => first)(...list, await change())",
+            "new Array(...list, await change())[0]");
+    for (String expression : expressions) {
+      String source =
+          """
+          async function run() {
+            %s
+            const object = { value: 1 }, list = [1];
+            const change = async () => { await 0; object.value = list[0] = 2; return 0; };
+            return %s;
+          }
+          """
+              .formatted(prefix, expression);
+
+      assertThat(createObject(source).call("run")).as(expression).isEqualTo("1");
+    }
+  }
+
   private static TestObject createObject(String source) {
     return new TestObject(
         TestObject.compile(source + "export default defineObject({ methods: { run } });"),
