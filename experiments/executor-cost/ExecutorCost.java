@@ -23,6 +23,7 @@ import dev.leasehold.worker.executor.*;
 import dev.leasehold.worker.lease.LeaseRenewer;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.lang.management.ManagementFactory;
+import java.nio.file.*;
 import java.util.*;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
@@ -72,9 +73,21 @@ public final class ExecutorCost implements EventLoop {
               new String[] {String[].class.getName()});
     }
     for (int period = 0; period < Integer.parseInt(arguments[1]); period++) {
+      waitForOtherVariants(period);
       harness.measurePeriod(4);
     }
     System.exit(0);
+  }
+
+  private static void waitForOtherVariants(int period) throws Exception {
+    String barrier = System.getProperty("barrier");
+    if (barrier != null) {
+      Path directory = Path.of(barrier);
+      Files.createTempFile(directory, "period", "");
+      while (directory.toFile().list().length < (period + 1) * Integer.getInteger("variantCount")) {
+        Thread.sleep(2);
+      }
+    }
   }
 
   private void startWorld() throws Exception {
