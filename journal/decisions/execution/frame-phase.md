@@ -18,4 +18,6 @@ With the sweep alone, a client waited for all eight neighbors, and so for two st
 
 **Limits.** Zones wider than about 18 radii are further apart than the 30 ms that a gateway waits, so clients at their borders get two messages. A world that is narrow along x gains nothing.
 
-**Wrong guess.** I expected the sweep to halve the delay beyond the frame. On 8 cores that are 75% busy, most of that delay is waiting for a core.
+**Result.** On 32 idle cores, with 15,000 players, the p99 is 111 ms. The aligned frames were not run there, so the sweep's own gain is not known.
+
+**Wrong guess.** I expected to see that gain on 8 cores of a shared machine. They were 75% busy, and there most of that delay is waiting for a core.

@@ -21,7 +21,7 @@ Only the chosen options were built. The others were rejected by reasoning, and h
 | Views of an object with volatile state | Only those that read it go direct; or all | All. The gateway cannot know what a view will read |
 | Hot swap | Reset; keep; or keep and add | Keep and add the missing top-level properties. A reset would make every deployment a visible jump, and keeping alone would break a release that adds a collection. A migration resets, because it declares a changed shape |
 | Idle objects | Frames keep them active; or only use does | Only use. Otherwise every zone that was ever visited would run until a failure |
-| Phase of frames | Spread like ticks; or aligned on the cluster's clock | Aligned. A client near a border then gets one message per frame, and a neighbor's move does not wait for a second frame. The burst is cut into slices of 48 clients |
+| Phase of frames | Spread like ticks; or aligned on the cluster's clock | Aligned at first, and now [swept along x](frame-phase.md). A client near a border then gets one message per frame, and a neighbor's move does not wait for a second frame. The burst is cut into slices of 48 clients |
 | A spatial view's entities | A tracker of their own; or the evaluation of a view with another encoder | A view. Any function can then supply them, and reads, limits and errors work as for views. A frame costs one comparison per unchanged entity |
 | The center | A watcher's argument, checked by a script; or the entity with its subject | The entity. Workers keep nothing per watcher, and a client cannot choose it |
 | Crossing a border | A protocol between the zones; or a delay of removals in the gateway | The delay, of two frames and 50 ms, with one identity per ID across zones. A true removal is that late too, but only in a zone with neighbors |
