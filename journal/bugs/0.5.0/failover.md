@@ -5,7 +5,7 @@
 Five seconds after a leader's death on an overloaded machine, both executors of a worker failed with `NoSuchElementException` in `RunQueue.runNext`, and their objects failed over. The leader's log only showed a silent worker.
 
 Ticks without credit count as pending while the lease has lapsed, so that they are set aside until it is renewed. The lease thread renewed it between the scheduler's check and its choice, which then fell on an empty queue.
-An election makes both conditions likely. This cause was found by reading; the simulator has one thread and cannot show it. Every kind of work now accepts a run with nothing pending (`WeightedShareTest`).
+An election makes both conditions likely. Three workers on virtual machines had failed in the same way, in `Preparations` and `TickQueues`. This cause was found by reading; the simulator has one thread and cannot show it. Every kind of work now accepts a run with nothing pending (`WeightedShareTest`).
 
 ## A gauge read the sequencer's map
 

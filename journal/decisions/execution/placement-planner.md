@@ -112,6 +112,9 @@ With three workers added to three, at scale 0.1 on 8 idle cores, the p99 fell fr
 executors were within 1% of each other between 22 and 33 s after the processes' start. `bench` reports `NOT even` there: it compares workers, and the added ones had one
 executor instead of two. Three of six drained in 8.9 s, and the longest call took 184 ms. At scale 0.15, a restart of everything gave writes after 19.5 s, and the last client had reconnected after 43 s.
 
+`bench` now exempts the hot object's owner and successor from that comparison. With one executor on each worker (437a5266, scale 0.1, no method profiles, on 8 cores of a busy machine), three added workers were ready after 7.2 s and even after 39.6 s.
+The p99 was 169 ms and the longest call 1,606 ms; the calls over 0.5 s fell into the 3 s in which the new JVMs ran their first turns. An earlier run, at a load average of up to 250 on that machine, had a p99 of 5.6 s, took 53 s, and left 242 commands unsent after a scale-in and the workers' return.
+
 ## What remains
 
 - **Adding workers misses its target** of 250 ms on that machine, and was not measured at full size. Neither were a restart or a cold start, for which the compilers are the limit.
