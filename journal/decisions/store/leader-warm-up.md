@@ -34,4 +34,5 @@ But those are recompiled one by one, while their callers and callees stay compil
 The last two columns at scale 1 alternated (b338d2e4); the first is from other runs, with 2,000,000 objects. In the first run with the warm-up, ticks were still catching up, and the load was not held.
 `PerMethodTrapLimit=0` and `PerBytecodeTrapLimit=0` gained nothing that three runs show, and are not used.
 
-On a saturated machine the warm-up ends about 25 s after it began. A leader that is elected earlier is partly cold.
+On a saturated machine the warm-up ends about 25 s after it began. A leader that is elected earlier is partly cold. Its processor time was not measured, and competes with a cold start.
+Whether it still pays beside [method profiles](../operations/method-profiles.md) is open: the one comparison ran on an overloaded machine. With profiles, it halved the new leader's compilations (C1 512 against 974; C2 88 against 185).

@@ -35,6 +35,10 @@ In the last run other work disturbed the cores: its steady p99 was 285 ms instea
 
 Two later kills in these runs took 2.0 s (a silent leader) and 2.2 s, because the node that had just restarted won the election by its name. Such a node is now ranked last, and its peers' candidacies get a lead of 80 ms.
 
+With that, two kills 17 s apart took 0.54 and 0.90 s (writes 0.31 and 0.43; 437a5266, which also has other changes), against 1.29 and 1.06 s on cd68285d (0.75 and 0.50) directly afterwards. The second election chose the warm node.
+The newer run did not hold the load: the start's missed ticks were still catching up, its steady p99 was 367 ms against 139, and its store nodes used 2.7 cores against 2.1. The warm-up ran until 5 s before the first kill, and probably has a part in that.
+None of this was measured at the full load.
+
 ## What stands in the way
 
 - **A killed process closes its sockets after 0.05 to 0.15 s,** when Linux has ended its threads and freed its memory. A thread with a descriptor table of its own could hold a socket that closes sooner. It was not built: that thread can use
