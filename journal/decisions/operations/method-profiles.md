@@ -4,7 +4,7 @@ Version: 0.5.0.
 
 ## Problem
 
-A load that arrives at once on new workers had a p99 of seconds. In its first 30 s under load, a worker spends about 14 CPU seconds in C2 and 5 in C1.
+A load that arrives at once on new workers had a p99 of seconds. In its first 30 s, a loaded worker spends about 13 CPU seconds in C2 and 4.5 in C1.
 Until C2 has compiled a method, it runs with profiling, and a turn costs 3 to 10 times as much. JDK 25 can keep the profiles of a training run in the start-up cache
 (JEP 515). A method then runs C1 code without profiling, and is queued for C2 after 2,048 calls. [An earlier trial](../store/cold-nodes.md) was not kept.
 
@@ -20,14 +20,14 @@ of these cores by a factor of two between runs, so the first table compares work
 
 | Whole cluster, one run each, no steal time | Commands' p99 in the first 25 s | Restart of everything |
 |---|---|---|
-| cd68285d | 950 ms | 22 s |
+| cd68285d | 950 ms | Cut off after 22 s |
 | The same without the early profiling of `worker.options` | 2,195 ms | 36 s |
 | Profiles, with that early profiling | 412 ms (40 s) | 48 s |
 | **Profiles, without it** | 485 ms | 30 s |
 
 **The early profiling and the profiles do not combine.** `Tier0InvokeNotifyFreqLog=0` notifies the compiler at a method's first call, and a trained method is then queued at once.
 HotSpot scans its whole queue for each compilation, so with 10,000 entries C1 was busy for 40 s, and ticks ran at 100 a second. The earlier trial had that option
-too, which probably explains why it lengthened a restart. The training keeps the option, so the profiles have the rare branches.
+too, which may be why it did not shorten a restart. The training keeps the option, so the profiles have the rare branches.
 
 | Rejected | Result |
 |---|---|
