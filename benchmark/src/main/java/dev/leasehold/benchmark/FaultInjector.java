@@ -171,8 +171,9 @@ final class FaultInjector {
                   .toList();
           statistics.getRecoveryMeter().markSignal(nodes.size() + " nodes", System.nanoTime());
           for (Node node : nodes) {
-            cluster.excludeStoppedNode(node);
+            cluster.excludeDrainingNode(node);
             cluster.getLocalCluster().stopNode(node.name());
+            cluster.excludeStoppedNode(node);
             cluster.restartMissingNodes();
           }
           statistics.getRecoveryMeter().markAvailable("ready", System.nanoTime());

@@ -47,12 +47,13 @@ record ResizePlans(TargetCluster cluster) {
         workers.subList(Math.ceilDiv(workers.size(), 2), workers.size());
     return new PhasePlan(
         statistics -> {
-          removed.forEach(cluster::excludeStoppedNode);
+          removed.forEach(cluster::excludeDrainingNode);
           RecoveryMeter meter = statistics.getRecoveryMeter();
           meter.markSignal(removed.size() + " stopped workers", System.nanoTime());
           try (var tasks = new TaskGroup(Math.max(1, removed.size()))) {
             tasks.runForEach(removed, worker -> cluster.getLocalCluster().stopNode(worker.name()));
           }
+          removed.forEach(cluster::excludeStoppedNode);
           meter.markAvailable("drained", System.nanoTime());
         },
         _ -> cluster.restartMissingNodes());

@@ -173,6 +173,15 @@ public final class TargetCluster implements AutoCloseable {
   /** Also stops the players' new connections to a node that is about to end. */
   public synchronized void excludeStoppedNode(Node node) {
     excludeSilentNode(node);
+    excludeDrainingNode(node);
+  }
+
+  /**
+   * Stops new requests and connections to a node, but still reads its metrics. Otherwise the ticks
+   * that it runs during its drain would count as missing.
+   */
+  public synchronized void excludeDrainingNode(Node node) {
+    answeringUrls = answeringUrls.stream().filter(url -> !url.equals(node.url())).toList();
     apiUrls = apiUrls.stream().filter(url -> !url.equals(node.url())).toList();
     gatewayListener.accept(getGatewayUrls());
   }
