@@ -29,11 +29,17 @@ of these cores by a factor of two between runs, so the first table compares work
 HotSpot scans its whole queue for each compilation, so with 10,000 entries C1 was busy for 40 s, and ticks ran at 100 a second. The earlier trial had that option
 too, which may be why it did not shorten a restart. The training keeps the option, so the profiles have the rare branches.
 
+On `--workload mesh`, which the training does not run, two of four workers had profiles. In the first 10 s of load a turn took them 27 and 27 µs, and the others 66 and 70.
+From 20 to 80 s it took them 36 to 54 µs, and the others 41 to 53, so a profile of another world did not cost speed.
+
+[At full size](../../measurements/0.5.0/cold-starts.md), the one quiet pair had a p99 of 18 s against 46 s. A restart of everything showed no clear gain.
+
 | Rejected | Result |
 |---|---|
 | `AOTCompileEagerly`, which compiles a method once its classes are initialized | C1 used 25 s instead of 8, nearly all in that scan |
 | The same, with all 9,000 classes initialized at the start | 44 s. The worker was the slowest of four for 35 s |
 | That with `SkipTier2IfPossible` | An idle JVM compiled 2,973 methods with C2 in 13 s. Until then they are interpreted, which is the worst case for a restart. Not run under load |
+| Notifications after 1,024 and 8,192 calls, with or without `Tier3DelayOn` and `Tier4LoadFeedback` turned off | C1 used 8.7 s instead of 10.6 over two starts, but turns took 47 to 51 µs when the default's took 23. One run, side by side |
 | A rehearsal in each new worker, with a private store | Not built. It costs the same compilation and more, at the time when a restart needs the processors |
 | Training in every build | It takes 60 to 110 s, and a cache is valid only for the exact jars |
 
