@@ -6,17 +6,19 @@ import dev.leasehold.cli.Main;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Plays the example game of {@code leasehold demo} in a browser. */
 class DemoClusterTest {
   @TempDir Path directory;
 
-  @ParameterizedTest
-  @ValueSource(strings = {"game.test.js", "game-3d.test.js"})
-  void demoServesPlayableGame(String testFile) throws Exception {
+  @Test
+  void demoServesPlayableGame() throws Exception {
+    runBrowserTest("game.test.js", directory);
+  }
+
+  static void runBrowserTest(String testFile, Path directory) throws Exception {
     String home = System.getProperty("leasehold.home");
     Path outputFile = directory.resolve("game.log");
     Process process =
