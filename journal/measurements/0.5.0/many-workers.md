@@ -33,3 +33,25 @@ Commit cd68285d. All three runs held the load, and their final checks found no v
 
 4. Which frame period is best in the tunnel, on 200 workers and for the mesh on one shard?
 5. Does the mesh at scale 2 still collapse on four shards, now that gateways refuse calls only for a measured queue?
+
+## With cheaper idle traffic and the new admission
+
+Commit 4b4624cd. The first two runs switched among six settings of the leader every 10 s, and their figures cover all of them. The import of 1,030,000 objects took 38 s instead of 130, from ten generators.
+
+| Workload | Workers | Shards | Commands p50 / p99, ms | Held | Final check |
+|---|---|---|---|---|---|
+| World | 200 | 1 | 85 / 340, in the first half | Yes, by its latency | Ended before it |
+| Mesh, scale 1 | 12 | 1 | 116 / 492 | Yes; it had not held before | No violation |
+| World with partition keys, scale 2 | 36 | 4 | 93 / 360 | Yes | No violation |
+
+Question 5 stayed open: that run met [a bug](../../bugs/0.5.0/recreated-cluster.md) before its load.
+
+In the third run, one of three zones was killed: 4 store nodes, 12 workers with about 255,000 objects, and 4 gateways. **Recovery took 7.3 s, and latency was normal at 6.5 s; the target is 5.**
+
+| Seconds after the signal | Three shards whose leader lived | The shard that lost its leader |
+|---|---|---|
+| Leader elected | | 0.2, on a machine with 4 cores stolen; it handed over at 1.15 |
+| Leases expired | 0.3 | 2.3: the new leader had not seen the workers' connections close, and waited as for silent ones |
+| Objects loaded | 0.5 | 4.3, beside a checkpoint |
+
+The last write was acknowledged at 4.7 s, and the last command that had waited ended at 7.3 s.
