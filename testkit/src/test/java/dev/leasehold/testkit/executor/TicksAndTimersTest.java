@@ -40,19 +40,30 @@ class TicksAndTimersTest extends ExecutorTestBase {
     List<String> ids = IntStream.range(0, 200).mapToObj(index -> "actor/" + index).toList();
     ids.stream().map(id -> submitCall(id, "startTicks", "{}")).toList().forEach(this::awaitResult);
     cluster.runFor(Duration.ofSeconds(3));
+    Map<String, Long> epochsBefore = readEpochs();
     restartWorkers(Duration.ofSeconds(3_630));
     cluster.runFor(Duration.ofSeconds(7));
+    Map<String, Long> epochsAfter = readEpochs();
+    List<String> movedIds =
+        ids.stream().filter(id -> epochsAfter.get(id) > epochsBefore.get(id) + 1).toList();
+    assertThat(movedIds).hasSizeLessThanOrEqualTo(ids.size() / 2);
+    int delayedCount = 0;
     Map<Long, Integer> firstTickCounts = new HashMap<>();
     for (String id : ids) {
       List<Long> elapsed = getTickValues(id, "elapsedMs");
       int resumedIndex = elapsed.indexOf(Collections.max(elapsed));
       assertThat(elapsed.get(resumedIndex)).isBetween(3_630_000L, 3_635_000L);
-      assertThat(elapsed.subList(resumedIndex + 1, elapsed.size()))
+      List<Long> intervals = elapsed.subList(resumedIndex + 1, elapsed.size());
+      // A handoff pauses its object for two commits, and a tick can fall due in that time.
+      long toleranceMillis = movedIds.contains(id) ? 15 : 5;
+      assertThat(intervals)
           .isNotEmpty()
-          .allMatch(value -> Math.abs(value - 2_000) < 5);
+          .allMatch(value -> Math.abs(value - 2_000) < toleranceMillis);
+      delayedCount += intervals.stream().anyMatch(value -> Math.abs(value - 2_000) >= 5) ? 1 : 0;
       firstTickCounts.merge(getTickValues(id, "time").get(resumedIndex) / 200, 1, Integer::sum);
     }
     assertThat(firstTickCounts.values()).allMatch(count -> count < 40);
+    assertThat(delayedCount).isLessThanOrEqualTo(2);
   }
 
   @Test
@@ -152,6 +163,14 @@ class TicksAndTimersTest extends ExecutorTestBase {
     assertThat(cluster.listObjects(ShardRequest.ObjectFilter.ACTIVE))
         .hasSize(20)
         .allMatch(object -> "worker-0".equals(object.workerName()));
+  }
+
+  private Map<String, Long> readEpochs() {
+    Map<String, Long> epochs = new HashMap<>();
+    cluster
+        .listObjects(ShardRequest.ObjectFilter.ALL)
+        .forEach(object -> epochs.put(object.header().objectId(), object.header().epoch()));
+    return epochs;
   }
 
   private List<Long> getTickValues(String objectId, String field) {
