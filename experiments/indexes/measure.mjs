@@ -203,6 +203,7 @@ const STEPS = {
 
   /** Builds the index, changes keys and sends mail while nodes are killed and a shard is added. Then checks an export. */
   async faults(orcCount, playerCount) {
+    await deployWorld(true);
     let isRunning = true;
     const counts = { changes: 0, pages: 0, kills: 0 };
     const changeKeys = runConcurrently(20, 20, async (lane) => {
@@ -223,7 +224,6 @@ const STEPS = {
         assert.equal((await awaitJob(job)).sentCount, playerCount);
       }
     })();
-    await deployWorld(true);
     for (const change of [["add"], ["add"], ["remove", "0"]]) {
       let isResizing = true;
       const resize = runCommand("shard", ...change).finally(() => (isResizing = false));

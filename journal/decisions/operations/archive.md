@@ -37,6 +37,9 @@ finds an object's shard. The price is that a moved range is archived again, once
 
 Retention by time alone would delete everything after a day's outage of the follower, or a jump of the clock. A cut therefore also stays until enough newer ones exist.
 
+A day of the full load needs hundreds of GiB, and a full disk would stop new cuts, which matter most. The default size limit is therefore half of the archive's file system, and the follower
+warns when it first shortens the retention. A shorter default period would have penalized small worlds. Keeping only hourly cuts for older times was not built.
+
 The age is in the control group, because a metric of the follower would vanish with it.
 
 ## Restoring objects

@@ -38,12 +38,15 @@ final class ArchiveStore implements AutoCloseable {
   /** Every layer's file, and the number of the last cut that has it, or 0. */
   private final Map<ArchivedCut.Layer, Long> lastUses = new HashMap<>();
 
-  private ArchiveFiles.Index index;
+  private final Consumer<String> warningListener;
+ private boolean hasReportedSizeLimit;
+private ArchiveFiles.Index index;
   private @Nullable ArchivedCut latestCut;
 
   /** Creates the archive if its directory is absent or empty, and removes what a crash has left. */
   ArchiveStore(ArchiveFiles files, Consumer<String> warningListener) throws IOException {
     this.files = files;
+ this.warningListener = warningListener;
     Path directory = files.directory();
     if (Files.exists(directory) && !Files.isDirectory(directory)) {
       throw new IOException(directory + " exists and is not a directory");
@@ -68,7 +71,7 @@ final class ArchiveStore implements AutoCloseable {
       PrivateFiles.createDirectories(files.getCutDirectory());
       PrivateFiles.createDirectories(files.getLayerDirectory());
       DurableFiles.syncPath(directory);
-      readCuts(warningListener);
+      readCuts();
     } catch (IOException error) {
       lock.close();
       throw error;
@@ -95,7 +98,7 @@ final class ArchiveStore implements AutoCloseable {
     return channel;
   }
 
-  private void readCuts(Consumer<String> warningListener) throws IOException {
+  private void readCuts() throws IOException {
     cutTimes.putAll(files.listCutTimes(index));
     Set<Path> used = new HashSet<>();
     long readCount = 0;
@@ -158,7 +161,18 @@ final class ArchiveStore implements AutoCloseable {
     cutTimes.put(cut.number(), cut.timeMillis());
     cut.streamLayers().forEach(layer -> lastUses.put(layer, cut.number()));
     files.writeCut(cut);
-    long firstCut = Math.max(findFirstRecentCut(retention), findFirstFittingCut(retention));
+    long maxBytes =
+        retention.maxBytes() == Retention.HALF_OF_DISK
+            ? Files.getFileStore(files.directory()).getTotalSpace() / 2
+            : retention.maxBytes();
+    long firstRecentCut = findFirstRecentCut(retention);
+    long firstCut = Math.max(firstRecentCut, findFirstFittingCut(maxBytes));
+    if (firstCut > firstRecentCut && !hasReportedSizeLimit) {
+      hasReportedSizeLimit = true;
+      warningListener.accept(
+          "the archive has reached %d MiB, so its cuts are deleted before the retention ends; use a larger disk, or --max-size-mib"
+              .formatted(maxBytes >> 20));
+    }
     ArchiveFiles.Index next =
         new ArchiveFiles.Index(
             FormatVersions.LATEST_VERSION, index.archiveId(), clusterId, firstCut, cut.number());
@@ -194,14 +208,14 @@ final class ArchiveStore implements AutoCloseable {
   }
 
   /** The last cut stays whatever its size. */
-  private long findFirstFittingCut(Retention retention) {
+  private long findFirstFittingCut(long maxBytes) {
     long byteCount = 0;
     for (Map.Entry<ArchivedCut.Layer, Long> use :
         lastUses.entrySet().stream()
             .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
             .toList()) {
       byteCount += use.getKey().byteCount();
-      if (byteCount > retention.maxBytes()) {
+      if (byteCount > maxBytes) {
         return Math.min(cutTimes.lastKey(), use.getValue() + 1);
       }
     }

@@ -1,5 +1,10 @@
 package dev.leasehold.admin.data;
 
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -35,14 +40,18 @@ final class WorldCut implements AutoCloseable {
     private byte[] key = new byte[0];
     private @Nullable ObjectImage current;
 
+    /** The shard reads each page while the caller handles the previous one. */
+    private Future<ShardResponse.ImagePage> nextPage;
+
     private ObjectCursor(int shardId) {
       this.shardId = shardId;
+      nextPage = readers.submit(() -> readPage(new byte[0]));
     }
 
     /** Moves to the next object, or returns false after the last one. */
     boolean moveNext() throws IOException, InterruptedException {
       if (!page.hasNext()) {
-        page = readPage().objects().iterator();
+        page = takePage().iterator();
       }
       if (!page.hasNext()) {
         return false;
@@ -52,10 +61,29 @@ final class WorldCut implements AutoCloseable {
       return true;
     }
 
-    private ShardResponse.ImagePage readPage() throws IOException, InterruptedException {
+    private List<ObjectImage> takePage() throws IOException, InterruptedException {
+      List<ObjectImage> objects;
+      try {
+        objects = nextPage.get().objects();
+      } catch (ExecutionException error) {
+        switch (error.getCause()) {
+          case IOException cause -> throw cause;
+          case RuntimeException cause -> throw cause;
+          case Error cause -> throw cause;
+          case null, default -> throw new IOException("cannot read shard " + shardId, error);
+        }
+      }
+      if (!objects.isEmpty()) {
+        byte[] lastKey = objects.getLast().header().objectId().getBytes(UTF_8);
+        nextPage = readers.submit(() -> readPage(lastKey));
+      }
+      return objects;
+    }
+
+    private ShardResponse.ImagePage readPage(byte[] afterKey) throws IOException, InterruptedException {
       ShardResponse.ImagePage images =
           client.sendRequest(
-              DataRoute.READ_OBJECTS, new DataRoute.PageRequest(cut.id(), shardId, key));
+              DataRoute.READ_OBJECTS, new DataRoute.PageRequest(cut.id(), shardId, afterKey));
       while (!images.isComplete()) {
         images =
             images.appendSegments(
@@ -77,6 +105,7 @@ final class WorldCut implements AutoCloseable {
 
   private final DataClient client;
   private final DataRoute.Cut cut;
+ private final ExecutorService readers = Executors.newVirtualThreadPerTaskExecutor();
 
   WorldCut(AdminClient adminClient) throws IOException, InterruptedException {
     this(adminClient, /* allowsOpenWork= */ true);
@@ -173,7 +202,8 @@ final class WorldCut implements AutoCloseable {
 
   @Override
   public void close() {
-    try {
+ readers.shutdownNow();
+ try {
       client.sendRequest(DataRoute.RELEASE_CUT, cut);
     } catch (IOException error) {
       LOGGER.warn(

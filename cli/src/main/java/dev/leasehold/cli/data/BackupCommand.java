@@ -69,18 +69,18 @@ public final class BackupCommand implements Callable<Integer> {
     @Option(
         names = "--max-size-mib",
         paramLabel = "N",
-        description = "Also delete the oldest cuts while the archive is larger.")
-    int maxMebibytes = Integer.MAX_VALUE;
+        description = "Also delete the oldest cuts while the archive is larger. Default: half of its file system.")
+ @Nullable Integer maxMebibytes;
 
     Retention createRetention() {
-      if (maxMebibytes < 1) {
+      if (maxMebibytes != null && maxMebibytes < 1) {
         throw new IllegalArgumentException(
             "--max-size-mib (%d) must be positive".formatted(maxMebibytes));
       }
       return new Retention(
           TimeArguments.parseDuration("--interval", interval),
           TimeArguments.parseDuration("--retention", period),
-          (long) maxMebibytes << 20);
+          maxMebibytes == null ? Retention.HALF_OF_DISK : (long) maxMebibytes << 20);
     }
   }
 

@@ -177,6 +177,7 @@ class ArchiveTest {
         .isEqualTo(last.archiveBytes())
         .isBetween(25_000L, 50_000L);
     assertThat(readCount(last)).isEqualTo(61);
+    assertThat(warnings).singleElement().asString().contains("before the retention ends");
   }
 
   @Test

@@ -203,8 +203,7 @@ final class CutService {
           }
           return byteCount[0] < ImageReader.PAGE_BYTES;
         });
-    return selected;
-  }
+    return ObjectLogs.readAdjacentLogs(view, selected, 2L * ImageReader.PAGE_BYTES); }
 
   void readRuntimeRecords(
       ShardRequest.ReadCutRuntimeRecords request, Consumer<ShardResponse> callback) {
