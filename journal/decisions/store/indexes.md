@@ -9,7 +9,8 @@ Games kept lookup objects by hand, which were hot, and diverged from the state a
 
 The executor computes the keys after a turn that changed the state, and the turn's record carries those that changed. They become a field of the header row, so everything that copies a header copies
 its keys. The sorted rows are derived from the headers at a checkpoint, as the timers' are. A replica therefore sorts nothing per turn. Only a leader that serves finds sorts the changes since
-the checkpoint, and not on the sequencer.
+the checkpoint, and not on the sequencer. It keeps them in unsorted buckets by key range, which a find sorts. A tree's cache misses cost most of a change's CPU, and
+sorted runs would have delayed finds during their merges.
 
 | Alternative | Why not |
 |---|---|

@@ -18,7 +18,7 @@ Its resident size was 0.85 GiB in the first two, with the JVM's default heap. `A
 within 1.5 s of a cut, and 63 ms in the other 102. With a cut every 50 s, that is about 4% on average. The host's contention changed p99 fivefold during that run, so this is only an estimate.
 
 A later pair of runs, of commit 1aa55261, used `bench --scale 0.2 --workers 4 --stored-objects 1 --warm-up 50 --duration 150` on 8 cores, which the follower shared. p50 and p99 were
-35.1 and 179 ms with the follower, and 33.5 and 183 ms without. One pair cannot resolve a tenth, and the cores were nearly saturated in both. The three cuts after the first took 4.2 to 6.5 s and
+35.1 and 179 ms with the follower, and 33.5 and 183 ms without. One pair cannot resolve a tenth, and the cores were nearly saturated in both, on a busy host with a nearly full disk. The three cuts after the first took 4.2 to 6.5 s and
 43 to 45 MiB, at one every 50 s. In proportion, that is 370 GiB a day at the full load, before merges.
 
 A new leader's comparison was measured only on the small world, where it took 0.4 to 0.8 s. It reads every saved call, of which the full load has about 26,000,000, so the archive

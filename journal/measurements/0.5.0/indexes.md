@@ -1,6 +1,6 @@
 # Indexes and bulk sends
 
-Single runs of [`experiments/indexes`](../../../experiments/indexes/README.md), with three workers and three store nodes on 8 cores of a shared host. The code was that of commits d89df839 to 1aa55261.
+Single runs of [`experiments/indexes`](../../../experiments/indexes/README.md), with three workers and three store nodes on 8 cores of a shared host. The code was that of commits d89df839 to 1aa55261, except where stated.
 [The design](../../decisions/store/indexes.md) has the reasons.
 
 ## Finds
@@ -13,11 +13,21 @@ One shard held 2,000,000 orcs and 200,000 players. The target for a page of 100 
 | `ctx.find` in a query | 4.1 / 6.7 | 5.9 / 16.7 |
 
 The first 1,000 finds took 4.0 / 11.7 ms, and are not in the table. The 6,000 idle finds coincided with 79 activations, whose cause was not examined; `IndexTest` shows that a find activates no result.
+With the buckets described below, on shared cores, the four cells were 4.5 / 16, 5.5 / 14, 5.1 / 20 and 8.0 / 24 ms, column by column, and the idle finds coincided with no activation.
 The build took 63.5 s, and calls took 11.6 / 89 ms meanwhile, on cold code. With 100,000 orcs on two shards and shared cores, it took 2.6 s, and a page 3.3 ms.
 
 ## A turn that changes a key
 
-The tick changes one number, so the key's share is as large as it can be. The target is at most 15% more CPU, for workers and store nodes together.
+The tick changes one number, so the key's share is as large as it can be. The target is at most 15% more CPU, for workers and store nodes together. **It was missed, at 18%.**
+Each row is `ticks:60000:12:4`, which is 60,000 changes and one find a second. The figures are means of four intervals, in µs per tick.
+
+| The leader's recent rows | Cores | Without an index | With one | Increase | Range of the pairs |
+|---|---|---|---|---|---|
+| In a red-black tree | Reserved | 32.9 | 42.2 | 28% | 17 to 36% |
+| In unsorted buckets (`RowBuckets`), as now | Shared | 34.6 | 40.9 | 18% | 9 to 33% |
+
+The tree took 40% of the leader's samples. The buckets were not profiled, and the two runs' ranges overlap, so the gain is uncertain. About 1.2 µs of the rest is the worker's. At 30,000 changes a second the tree
+cost 9 to 14%, and at 6,000 the difference was below the noise, because fixed costs then dominate. The intervals may contain no checkpoint, which writes two index rows per changed object.
 
 A world without indexes runs null checks and one comparison of a record's marker. That cost was not measured.
 
@@ -40,11 +50,11 @@ On cores shared with other work, sends took 14.6 and 9.0 s. The store's profile 
 |---|---|
 | `IndexFaultTest`, in the simulator | 120 seeds passed |
 | `IndexMutationTest` | The checkers report each of four planted defects |
-| `faults:20000:10000`, from two shards, with three shard changes and three kills | 18,585 finds had the preceding write. 20,000 keys equalled the export, and 10,000 players had each of five mails once |
+| `faults:20000:10000`, from two shards, with three shard changes and three kills | 18,585 finds had the preceding write. 20,000 keys equalled the export, and 10,000 players had each of five mails once. A second run, with the buckets, also passed |
 
 ## Export and audit
 
-On the 2,200,005 objects above, with shared cores and a profiler on the leader, which spent 48% of its samples on one lookup per log segment. It now reads a page's logs in one scan, and the command
+On the 2,200,005 objects above, with heavily shared cores and a profiler on the leader, which spent 48% of its samples on one lookup per log segment. It now reads a page's logs in one scan, and the command
 fetches the next page while it handles one. The two exports were identical. **The target of 20 s was missed.**
 
 | Command, s | Before | After |

@@ -39,14 +39,14 @@ final class ArchiveStore implements AutoCloseable {
   private final Map<ArchivedCut.Layer, Long> lastUses = new HashMap<>();
 
   private final Consumer<String> warningListener;
- private boolean hasReportedSizeLimit;
-private ArchiveFiles.Index index;
+  private boolean hasReportedSizeLimit;
+  private ArchiveFiles.Index index;
   private @Nullable ArchivedCut latestCut;
 
   /** Creates the archive if its directory is absent or empty, and removes what a crash has left. */
   ArchiveStore(ArchiveFiles files, Consumer<String> warningListener) throws IOException {
     this.files = files;
- this.warningListener = warningListener;
+    this.warningListener = warningListener;
     Path directory = files.directory();
     if (Files.exists(directory) && !Files.isDirectory(directory)) {
       throw new IOException(directory + " exists and is not a directory");

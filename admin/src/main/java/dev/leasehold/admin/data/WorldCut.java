@@ -1,10 +1,5 @@
 package dev.leasehold.admin.data;
 
-import java.util.List;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -18,6 +13,11 @@ import dev.leasehold.protocol.shard.ShardResponse;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -80,7 +80,8 @@ final class WorldCut implements AutoCloseable {
       return objects;
     }
 
-    private ShardResponse.ImagePage readPage(byte[] afterKey) throws IOException, InterruptedException {
+    private ShardResponse.ImagePage readPage(byte[] afterKey)
+        throws IOException, InterruptedException {
       ShardResponse.ImagePage images =
           client.sendRequest(
               DataRoute.READ_OBJECTS, new DataRoute.PageRequest(cut.id(), shardId, afterKey));
@@ -105,7 +106,7 @@ final class WorldCut implements AutoCloseable {
 
   private final DataClient client;
   private final DataRoute.Cut cut;
- private final ExecutorService readers = Executors.newVirtualThreadPerTaskExecutor();
+  private final ExecutorService readers = Executors.newVirtualThreadPerTaskExecutor();
 
   WorldCut(AdminClient adminClient) throws IOException, InterruptedException {
     this(adminClient, /* allowsOpenWork= */ true);
@@ -202,8 +203,8 @@ final class WorldCut implements AutoCloseable {
 
   @Override
   public void close() {
- readers.shutdownNow();
- try {
+    readers.shutdownNow();
+    try {
       client.sendRequest(DataRoute.RELEASE_CUT, cut);
     } catch (IOException error) {
       LOGGER.warn(

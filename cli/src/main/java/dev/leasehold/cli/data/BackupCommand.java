@@ -69,8 +69,9 @@ public final class BackupCommand implements Callable<Integer> {
     @Option(
         names = "--max-size-mib",
         paramLabel = "N",
-        description = "Also delete the oldest cuts while the archive is larger. Default: half of its file system.")
- @Nullable Integer maxMebibytes;
+        description =
+            "Also delete the oldest cuts while the archive is larger. Default: half of its file system.")
+    @Nullable Integer maxMebibytes;
 
     Retention createRetention() {
       if (maxMebibytes != null && maxMebibytes < 1) {

@@ -8,12 +8,9 @@ import dev.leasehold.store.shard.state.StorageKeys;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 
@@ -28,8 +25,8 @@ public final class RecentIndexRows {
   private final TreeMap<Integer, Generation> generations = new TreeMap<>();
 
   private static final class Generation {
-    final Map<String, List<byte[]>> rowsById = new HashMap<>();
-    final TreeSet<byte[]> rows = new TreeSet<>(Arrays::compareUnsigned);
+    final Map<String, RowBuckets.Row[]> rowsById = new HashMap<>();
+    final RowBuckets rows = new RowBuckets();
   }
 
   /** {@code generation} is the number of the first checkpoint with these keys. */
@@ -37,15 +34,18 @@ public final class RecentIndexRows {
 
   public void applyChange(Change change) {
     for (Generation generation : generations.values()) {
-      List<byte[]> previous = generation.rowsById.remove(change.objectId());
+      RowBuckets.Row[] previous = generation.rowsById.remove(change.objectId());
       if (previous != null) {
-        previous.forEach(generation.rows::remove);
+        for (RowBuckets.Row row : previous) {
+          generation.rows.removeRow(row);
+        }
       }
     }
     Generation generation = generations.computeIfAbsent(change.generation(), _ -> new Generation());
     List<byte[]> rows = IndexKeys.listRows(StorageKeys.INDEX, change.objectId(), change.keys());
-    generation.rowsById.put(change.objectId(), rows);
-    generation.rows.addAll(rows);
+    RowBuckets.Row[] added = new RowBuckets.Row[rows.size()];
+    Arrays.setAll(added, index -> generation.rows.addRow(rows.get(index)));
+    generation.rowsById.put(change.objectId(), added);
   }
 
   /** Forgets the changes that checkpoint {@code completedGeneration} contains. */
@@ -59,16 +59,18 @@ public final class RecentIndexRows {
     byte[] toRow = encodeRow(query, query.to());
     List<byte[]> rows = new ArrayList<>();
     for (Generation generation : generations.values()) {
-      NavigableSet<byte[]> range = generation.rows.subSet(fromRow, true, toRow, false);
+
       int endIndex = rows.size() + query.getEntryCount();
-      for (Iterator<byte[]> next =
-              query.isReverse() ? range.descendingIterator() : range.iterator();
-          next.hasNext() && rows.size() < endIndex; ) {
-        byte[] row = next.next();
-        if (isLocal.test(IndexKey.decodeObjectId(row))) {
-          rows.add(row);
-        }
-      }
+      generation.rows.scanRows(
+          fromRow,
+          toRow,
+          query.isReverse(),
+          row -> {
+            if (isLocal.test(IndexKey.decodeObjectId(row))) {
+              rows.add(row);
+            }
+            return rows.size() < endIndex;
+          });
       if (rows.size() == endIndex) {
         // No row beyond these can be on the page, and storage may have many outdated ones there.
         fromRow = query.isReverse() ? rows.getLast() : fromRow;

@@ -203,7 +203,8 @@ final class CutService {
           }
           return byteCount[0] < ImageReader.PAGE_BYTES;
         });
-    return ObjectLogs.readAdjacentLogs(view, selected, 2L * ImageReader.PAGE_BYTES); }
+    return ObjectLogs.readAdjacentLogs(view, selected, 2L * ImageReader.PAGE_BYTES);
+  }
 
   void readRuntimeRecords(
       ShardRequest.ReadCutRuntimeRecords request, Consumer<ShardResponse> callback) {

@@ -1,42 +1,53 @@
 package dev.leasehold.store.shard.state;
 
-import java.util.HashMap;
-import java.util.Map;
 import dev.leasehold.protocol.shard.ObjectHeader;
 import dev.leasehold.protocol.shard.ObjectImage;
 import dev.leasehold.store.group.StorageView;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Reads the segments of object logs. */
 public final class ObjectLogs {
   private ObjectLogs() {}
 
   /**
-   * Reads the logs of {@code images}, which are wholly stored and sorted by ID, in one scan. That is
-   * several times as fast as a lookup per segment. It stops after {@code maxBytes}, which other
+   * Reads the logs of {@code images}, which are wholly stored and sorted by ID, in one scan. That
+   * is several times as fast as a lookup per segment. It stops after {@code maxBytes}, which other
    * objects between them count toward, and returns the images that it has not completed unchanged.
    */
-  public static List<PartialImage> readAdjacentLogs(StorageView view, List<PartialImage> images, long maxBytes) {
+  public static List<PartialImage> readAdjacentLogs(
+      StorageView view, List<PartialImage> images, long maxBytes) {
     if (images.isEmpty()) {
       return images;
     }
     Map<String, List<byte[]>> segmentsById = HashMap.newHashMap(images.size());
     long[] byteCount = {0};
     view.scan(
-        StorageKeys.encodeNumberedKey(StorageKeys.SEGMENT, images.getFirst().header().objectId(), 0),
-        StorageKeys.encodeNumberedKey(StorageKeys.SEGMENT, images.getLast().header().objectId(), Long.MAX_VALUE),
+        StorageKeys.encodeNumberedKey(
+            StorageKeys.SEGMENT, images.getFirst().header().objectId(), 0),
+        StorageKeys.encodeNumberedKey(
+            StorageKeys.SEGMENT, images.getLast().header().objectId(), Long.MAX_VALUE),
         (key, value) -> {
-          segmentsById.computeIfAbsent(StorageKeys.decodeNumberedKeyId(key), _ -> new ArrayList<>(1)).add(value);
+          segmentsById
+              .computeIfAbsent(StorageKeys.decodeNumberedKeyId(key), _ -> new ArrayList<>(1))
+              .add(value);
           byteCount[0] += key.length + value.length;
           return byteCount[0] < maxBytes;
         });
     return images.stream()
-        .map(image -> {
-          var loaded = new PartialImage(image.header(), 0, 0, segmentsById.getOrDefault(image.header().objectId(), List.of()));
-          return loaded.countLogBytes() == image.countLogBytes() ? loaded : image;
-        })
+        .map(
+            image -> {
+              var loaded =
+                  new PartialImage(
+                      image.header(),
+                      0,
+                      0,
+                      segmentsById.getOrDefault(image.header().objectId(), List.of()));
+              return loaded.countLogBytes() == image.countLogBytes() ? loaded : image;
+            })
         .toList();
   }
 
