@@ -26,7 +26,7 @@ Each row is `ticks:60000:12:4`, which is 60,000 changes and one find a second. T
 | In a red-black tree | Reserved | 32.9 | 42.2 | 28% | 17 to 36% |
 | In unsorted buckets (`RowBuckets`), as now | Shared | 34.6 | 40.9 | 18% | 9 to 33% |
 
-The tree took 40% of the leader's samples. The buckets were not profiled, and the two runs' ranges overlap, so the gain is uncertain. About 1.2 µs of the rest is the worker's. At 30,000 changes a second the tree
+At 50,000 changes a second, the tree took 40% of the leader's samples, and the buckets 9%. The totals are noisy, and their ranges overlap. About 1.2 µs of the rest is the worker's. At 30,000 changes a second the tree
 cost 9 to 14%, and at 6,000 the difference was below the noise, because fixed costs then dominate. The intervals may contain no checkpoint, which writes two index rows per changed object.
 
 A world without indexes runs null checks and one comparison of a record's marker. That cost was not measured.
