@@ -55,21 +55,28 @@ We did not separate the auction house's own speed from refusals that leave it id
 - While all executors are saturated, the planner moves nothing, so the auction house shares its executor with 15,000 objects and gets one visit per round.
 - Script functions have no profile, and wait in the compilers' queues behind the runtime's methods.
 
-## A rolling restart, at a tenth of the load
+## At a tenth of the load
 
-`bench --scale 0.1 --workers 4 --stored-objects 1 --warm-up 20 --duration 10 --faults cold-start,hot-swap,rolling-restart --fault-duration 8 --repair-duration 3` on 8 vCPUs of a busy host,
-one run each, without the final check. Each worker has half of its full-size load. The new version is f49ac447 with profiles.
+`bench --scale 0.1 --workers 4 --stored-objects 1 --warm-up 18 --duration 8 --faults cold-start,hot-swap,rolling-restart --fault-duration 8 --repair-duration 3` on 8 vCPUs of a busy host,
+at ff05a243. Each worker has half of its full-size load. Only the first run had the other faults and the final check; it held the load without a violation.
 
-| | cd68285d | New |
-|---|---|---|
-| Cold start, p50 / p99 | 1.2 / 8.5 s | 0.9 / 8.7 s |
-| p99 of the steady state; of the hot swap; of the 3 s after it | 147; 212; 42 ms | 107; 130; 41 ms |
-| Rolling restart of 7 nodes | Cut off by the time limit | 75 s. No command failed, and 1,045 were resent; p99 285 ms; no tick over 1 s late |
+| Cold start, in the order of the runs | Profiles | None | Profiles | None |
+|---|---|---|---|---|
+| p50 / p99, s | 0.19 / 2.9 | 4.1 / 14.5 | 0.18 / 2.9 | 4.8 / 14.2 (1.3 cores stolen) |
+| `overloaded` answers | 1,221 | 41,052 | 40 | 32,924 |
 
-**This cold start shows no gain.** In the new version, executors' queues were down to 60 to 130 ms after 6 s while the players still waited 2 s, and 13,016 commands were refused.
-The [leaders' warm-up](../../decisions/store/leader-warm-up.md) also began in that period, and the stores then used 3.1 of the 8 cores instead of 2.0.
+"None" used the same caches with `-XX:-AOTReplayTraining` and the early profiling of `worker.options`.
 
-An earlier run of the new version had ticks 2 to 3 s late for 2 s. A worker had drained into one that had become ready a moment before. A drain skips cold workers only
+| The first run | |
+|---|---|
+| p99 of the steady state; of the hot swap; of the 3 s after it | 106; 75; 32 ms. The steady state was still warming up |
+| Rolling restart of 7 nodes | 72 s. No command failed, and 1,171 were resent; p99 261 ms; no tick over 0.5 s late |
+
+Earlier runs of f49ac447 came while the host's disk was nearly full, as did the comparisons of mesh and of notification thresholds in the decision. **One showed no gain:** a cold start's p99 was 8.7 s with profiles,
+and 8.5 s for cd68285d. Executors' queues were down to 60 to 130 ms after 6 s while the players still waited 2 s, and 13,016 commands were refused. The
+[leaders' warm-up](../../decisions/store/leader-warm-up.md) also began in that period, and the stores then used 3.1 of the 8 cores instead of 2.0. Its rolling restart had no tick over 1 s late. That of cd68285d was cut off by a time limit.
+
+Another of those runs had ticks 2 to 3 s late for 2 s. A worker had drained into one that had become ready a moment before. A drain skips cold workers only
 while most are warm, which with 4 workers they are not. Readiness does not wait for warm code.
 
 That run also reported a tick p99 of 5 s, which was **an error of the benchmark.** It stopped reading a worker's metrics at its SIGTERM, so the ticks of its 8 s drain counted as missing.
