@@ -11,7 +11,7 @@ import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Long chains across three shards, of which one commits slowly for some seconds. */
 class SlowLeaderTest {
@@ -48,8 +48,8 @@ class SlowLeaderTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void slowCommitsOfOneShardRefuseNoCommandAndEndWithoutABacklog(boolean hasExecutorPauses) {
+  @CsvSource({"150, false", "150, true", "400, true"})
+  void slowCommitsOfOneShardRefuseNoCommandAndEndWithoutABacklog(int stepMillis, boolean hasExecutorPauses) {
     if (hasExecutorPauses) {
       pauseExecutorRepeatedly();
     }
@@ -58,11 +58,11 @@ class SlowLeaderTest {
     long usualMicros = maxLatencyMicros;
 
     for (int step = 0; step < 3; step++) {
-      cluster.shards.getFirst().addCommitDelay(150 * Scheduler.MILLISECOND);
+      cluster.shards.getFirst().addCommitDelay(stepMillis * Scheduler.MILLISECOND);
       offerCommands(1);
     }
     offerCommands(3);
-    cluster.shards.getFirst().addCommitDelay(-450 * Scheduler.MILLISECOND);
+    cluster.shards.getFirst().addCommitDelay(-3 * stepMillis * Scheduler.MILLISECOND);
     offerCommands(3);
     answerCount = 0;
     maxLatencyMicros = 0;
