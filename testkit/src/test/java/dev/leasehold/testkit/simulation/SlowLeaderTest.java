@@ -49,7 +49,8 @@ class SlowLeaderTest {
 
   @ParameterizedTest
   @CsvSource({"150, false", "150, true", "400, true"})
-  void slowCommitsOfOneShardRefuseNoCommandAndEndWithoutABacklog(int stepMillis, boolean hasExecutorPauses) {
+  void slowCommitsOfOneShardRefuseNoCommandAndEndWithoutABacklog(
+      int stepMillis, boolean hasExecutorPauses) {
     if (hasExecutorPauses) {
       pauseExecutorRepeatedly();
     }
@@ -62,7 +63,7 @@ class SlowLeaderTest {
       offerCommands(1);
     }
     offerCommands(3);
-    cluster.shards.getFirst().addCommitDelay(-3 * stepMillis * Scheduler.MILLISECOND);
+    cluster.shards.getFirst().addCommitDelay(-3L * stepMillis * Scheduler.MILLISECOND);
     offerCommands(3);
     answerCount = 0;
     maxLatencyMicros = 0;

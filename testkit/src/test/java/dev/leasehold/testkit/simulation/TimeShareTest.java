@@ -59,6 +59,8 @@ class TimeShareTest extends ScriptedClusterTestBase {
   private static final int LEAF_COUNT = 1_000;
   private static final int OVERLOADED_LEAF_COUNT = 20;
 
+  private int slowTurnCount;
+
   TimeShareTest() {
     super(Map.of("scripts/box.js", BOX_SCRIPT, "scripts/leaf.js", LEAF_SCRIPT));
   }
@@ -244,6 +246,26 @@ class TimeShareTest extends ScriptedClusterTestBase {
   }
 
   @Test
+  void hubStaysBusyWhileTheRootsOfItsCallsAreStopped() {
+    int rootCount = 200;
+    IntStream.range(0, rootCount).forEach(index -> callMethod("leaf/" + index, "touch", "{}"));
+    // A send has no latency that would make the gateway limit it.
+    String arguments = "{'targets':'leaf/hub','method':'writeLog','count':1}";
+    cluster.startNode("worker-1");
+    cluster.runFor(Duration.ofSeconds(1));
+    callMethod("leaf/hub", "touch", "{}");
+    setTurnCosts(Scheduler.MILLISECOND / 100, 10 * Scheduler.MILLISECOND);
+
+    // For 20 s, three times the capacity of 100 calls a second.
+    for (int index = 0; index < 6_000; index++) {
+      submitCall("leaf/" + index % rootCount, "sendAll", arguments);
+      cluster.runFor(Duration.ofSeconds(1).dividedBy(300));
+    }
+
+    assertThat(slowTurnCount).as("turns of the hub").isGreaterThan(1_900);
+  }
+
+  @Test
   void overloadByOneCommandDoesNotStopSameMethodOfOtherObjects() {
     setTurnCosts(Scheduler.MILLISECOND / 100, 50 * Scheduler.MILLISECOND);
     callMethod("leaf/bob", "touch", "{}");
@@ -316,6 +338,7 @@ class TimeShareTest extends ScriptedClusterTestBase {
           () -> {
             if (!cluster.getScriptLog().isEmpty()) {
               cluster.getScriptLog().clear();
+              slowTurnCount++;
               thread.stallTask(slowTurnNanos);
             }
           });

@@ -273,7 +273,7 @@ final class AdmissionControl {
         && lateFunctions.computeChainLoad() >= MIN_CHAIN_LOAD
         && lateFunctions.isCauseOfQueue(root.toTypeRoot())) {
       Chain chain = ((ObjectMessage.Request) input.message()).chain();
-      lateChains.stopRoot(activation.registration, root, chain, delayNanos);
+      lateChains.stopRoot(activation.registration, root, chain, delayNanos, estimateBacklogNanos());
     }
   }
 

@@ -20,6 +20,7 @@ final class LateChains {
 
   private static final long ROOT_RETENTION_NANOS = 5_000_000_000L;
   private static final int THROTTLE_MILLIS = 750;
+  private static final int RESUME_BACKLOG_MILLIS = 300;
   private static final int MAX_ROOT_COUNT = 4096;
   private static final double MIN_RELATIVE_ROOT_COST = 0.25;
 
@@ -34,11 +35,13 @@ final class LateChains {
   private long lastLateNanos;
   private long lastStopNanos;
   private long lastReportNanos;
+  private long throttleEndNanos;
   private boolean hasNewRoot;
 
   LateChains(TurnClock clock) {
     this.clock = clock;
     lastReportNanos = clock.getNanoTime();
+    throttleEndNanos = lastReportNanos;
   }
 
   /** Begins to measure the turns of {@code root}, which has a late message. */
@@ -59,8 +62,16 @@ final class LateChains {
     }
   }
 
-  /** Stops {@code root} because of a message of {@code chain} that waits for {@code delayNanos}. */
-  void stopRoot(ShardRegistration registration, ChainRoot root, Chain chain, long delayNanos) {
+  /**
+   * Stops {@code root} because of a message of {@code chain} that waits for {@code delayNanos}. The
+   * stop ends before the executor has run the {@code backlogNanos} of work that it has now.
+   */
+  void stopRoot(
+      ShardRegistration registration,
+      ChainRoot root,
+      Chain chain,
+      long delayNanos,
+      long backlogNanos) {
     long nowNanos = clock.getNanoTime();
     if (nowNanos - lastStopNanos > THROTTLE_MILLIS * TurnClock.NANOS_PER_MILLI) {
       stoppedRoots.clear();
@@ -74,14 +85,20 @@ final class LateChains {
     } else if (rootCosts.containsKey(root)) {
       hasNewRoot |= stoppedRoots.put(root, nowNanos) == null;
     }
-    if (nowNanos - lastReportNanos
-        >= (hasNewRoot ? NEW_ROOT_REPORT_INTERVAL_NANOS : REPORT_INTERVAL_NANOS)) {
+    int throttleMillis =
+        Math.clamp(
+            backlogNanos / TurnClock.NANOS_PER_MILLI - RESUME_BACKLOG_MILLIS, 0, THROTTLE_MILLIS);
+    boolean isUrgent = hasNewRoot || nowNanos - throttleEndNanos >= 0;
+    if (throttleMillis > 0
+        && nowNanos - lastReportNanos
+            >= (isUrgent ? NEW_ROOT_REPORT_INTERVAL_NANOS : REPORT_INTERVAL_NANOS)) {
+      throttleEndNanos = nowNanos + throttleMillis * TurnClock.NANOS_PER_MILLI;
       lastReportNanos = nowNanos;
       hasNewRoot = false;
       List<ChainRoot> roots = selectCostlyRoots();
       if (!roots.isEmpty()) {
         registration.sendIfConnected(
-            new WorkerMessage.Throttle(roots, THROTTLE_MILLIS, null, /* allowsServices= */ false));
+            new WorkerMessage.Throttle(roots, throttleMillis, null, /* allowsServices= */ false));
       }
     }
   }
