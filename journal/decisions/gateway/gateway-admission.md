@@ -2,6 +2,8 @@
 
 Version: 0.2.0.
 
+Since 0.5.0 the window follows [reported queues](../execution/flow-control.md), not the latency alone.
+
 **Problem.** Offered 40,000 commands/s by open-loop clients that resend after 1 s, 65e9703 answered about 3,200 while the
 stores used 16 cores. A gateway forwarded every call and resend, up to 100,000, and the first refusal came from an executor,
 after the store had routed the call. A call with a lost attempt was even forwarded again every 50 ms after `OVERLOADED`.

@@ -9,7 +9,7 @@ import dev.leasehold.gateway.forwarding.DelaySampler.Sample;
  * <p>The window shrinks only while a leader or executor reports a queue, so it cannot leave them
  * idle. A latency that has another cause, such as slow commits along a chain, is not shortened by
  * refusals: without a recent report, only {@link #UNREPORTED_DELAY_SECONDS} of calls are a limit.
- * See journal/decisions/gateway/gateway-admission.md.
+ * See journal/decisions/execution/flow-control.md.
  */
 final class CongestionWindow {
   private static final long TARGET_DELAY_NANOS = 200_000_000;
