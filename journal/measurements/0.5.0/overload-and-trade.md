@@ -16,8 +16,9 @@ All runs used 8 of the 32 cores of an AMD EPYC VM while builds and tests kept th
 | Messages, 200 calls per command | 3 times | 67% | 142% | 4.0 | 2.5 |
 | | 10 times | 1%, and 33 commands failed with `script_error` | 87% | Not in 8 s | 2.5 |
 
-- **The targets of 80% and 3 s are met only for messages.** Executors miss the time, and the hub misses both. Resends continue for 2 s after an overload, and the commands that they displace back off for up to 2 s.
-- **The hub** was idle while the roots of its calls were stopped. That was shortened afterwards, which the simulator confirms. On real nodes it was not measured again.
+- **The targets of 80% and 3 s are met only for messages.** Executors miss the time, and the hub missed both in this run. Resends continue for 2 s after an overload, and the commands that they displace back off for up to 2 s.
+- **The hub** was idle while the roots of its calls were stopped. With shorter stops, a later run gave 89% and 93%, of a peak of only 303 a second on busier cores. Latency was normal 3.5 s after ten times the load. After three times it was
+  37 ms at 4 s, but rose to 268 ms at 7 s for an unknown reason, which counts as no recovery.
 - A goodput above 100% shows that the peak was measured too low: the probes of `messages` rose from 389 to 728 a second while its code was still being compiled. Its multiples of the capacity are therefore too high as well.
 - Another pair of runs, at a load average of 180 and with a nearly full disk, gave 73, 63, 77 and 78% for the first four rows after, and 79, 141, 85 and 65% before.
 
