@@ -27,18 +27,24 @@ Not checked: power loss, TLS, the Helm chart, cells on real processes, recovery 
 | 3304 | 4f3ab219 | Walkers; restarts, emptied and old disks; 22 changes of the shards | 1,930 | 10 | No violation |
 | 3305 | 63a0c34e | Begun on 0.4.0, and upgraded | 2,444 | 19 | No violation |
 | 3306 | a772d939 | Trained caches; walkers, large states, bursts; 34 changes of the shards | 2,417 | 19 | No violation |
+| 3307 | 437a5266 | Walkers, overload and signals; a gateway, and two executors per worker | 6,397 | 21 | No violation |
+| 3308 | c46f653c | The same with one executor, partition keys and 17 changes of the shards | 2,051 | 23 | No violation. The walkers needed 77 s after the load to catch up |
 
 | Other run | Result |
 |---|---|
 | `check-indexes.mjs`, seeds 3201 and 3202: 15,479 writes, 4,072 finds, 30 jobs, 42 faults, 40 changes of the shards, 19 deployments | No violation. The first run also listed three log lines, of a query that did not catch `index_building`; the check now ignores that line |
-| `check-exploit.mjs`, on 8aa2c276 | The manual's procedure worked as written, with three shards, a killed follower and store node, and a shard being added. `restore --at` had the exact sum of gold |
+| The same, seeds 3203 on 4c1d732e and 3204 on c46f653c: 8,205 writes, 1,915 finds, 35 jobs, 34 faults | No violation |
+| `check-index-features.mjs`, on 4c1d732e | All 14 cases passed |
+| `check-exploit.mjs`, on 8aa2c276 and c46f653c | The manual's procedure worked as written, with three shards, a killed follower and store node, and a shard being added. `restore --at` had the exact sum of gold |
 | `tests/independent-check`, full, seed 3501, on f49ac447 | One violation of its own making; see the changed tests. With that phase repeated, it passed, and rejected all 77 corruptions |
-| `chaos`, seeds 3401 to 3404 on a050e6c1: `overload`, `random` with two shards, `long-stop`, `double-failure`. Seeds 3411 to 3413 on 63a0c34e: `overload`, `rolling-restart`, `partial-partition` | Passed |
-| `simulate`: 300 seeds from 3200000, 240 with `--moves` from 3100000 and 3210000, 60 with `--volatile` from 3220000 | Passed |
+| `chaos`, seeds 3401 to 3404 on a050e6c1: `overload`, `random` with two shards, `long-stop`, `double-failure`. Seeds 3411 to 3413 on 63a0c34e: `overload`, `rolling-restart`, `partial-partition`. Seeds 3421 to 3423 on 4c1d732e: `resize-faults`, `gateway-failure`, `leader-unreachable` | Passed |
+| `simulate`: 300 seeds from 3200000, 240 with `--moves` from 3100000 and 3210000, 60 with `--volatile` from 3220000, 60 with `--cells` from 3230000. On c46f653c, 150 from 3240000 and 60 with `--moves` from 3250000 | Passed |
+
+The last commit checked is c46f653c. Commit 06309365, which shortens the stops of overloading commands, followed it and was only read.
 
 ### Reproductions of earlier bugs
 
-All 74 ran on cd68285d, and 63 passed unchanged.
+All 74 ran on cd68285d, and 63 passed unchanged. The 11 that concern overload, late ticks, slow nodes and replaced store nodes passed again on 437a5266.
 
 | The other 11 | Why |
 |---|---|
@@ -75,8 +81,11 @@ Read from their diffs, and from the diff of all tests and checkers since cd68285
 | `MutationTest.awaitsACommitOnANewLink` | Yes: the same defect in the new code |
 | `ObjectRestoreTest`, the new case | Yes. It now chooses the call ID that its premise needs, which had been chance |
 | The benchmark's condition for an even scale-out | No at first: it ignored the old workers. It covers all again |
+| `TicksAndTimersTest.longStopCausesNoTickStorm` | Slightly weaker: two objects that have moved may be 15 ms off instead of 5, because a handoff delays a tick. Its conditions against a storm are unchanged. An added listing shifted the timing, so the failing case no longer occurs |
+| The benchmark reads a draining worker's metrics | Yes: ticks that do not run still count as missing |
+| `MoveMutationTest` | Unchanged. A new invariant reported its lowered epoch first, under an unrelated message; that invariant now has its own, and comes later |
 | The recipe for lookups | Yes: the same assertion on the built-in index |
 | `experiments/indexes/measure.mjs` | Yes: it had sent finds before the deployment of their index |
 
 This reviewer changed two checks after they failed. `tests/independent-check` closed its event stream after the first of the two blocks that it expects after an import; it now waits
-for both, with the same timeout and checker. Three cases of the new `check-index-features.mjs` were written before the manual, and now expect what it says about canaries, the order of strings and waiting migrations.
+for both, with the same timeout and checker. Another model has reviewed that. Three cases of the new `check-index-features.mjs` were written before the manual, and now expect what it says about canaries, the order of strings and waiting migrations.
