@@ -49,12 +49,12 @@
                   <artifactId>three</artifactId>
                   <version>0.181.1</version>
                   <overWrite>true</overWrite>
+                  <fileMappers>
+                    <fileMapper implementation="org.codehaus.plexus.components.io.filemappers.FlattenFileMapper"/>
+                  </fileMappers>
                 </artifactItem>
               </artifactItems>
               <includes>**/three/*/LICENSE,**/build/three.core.min.js,**/build/three.module.min.js</includes>
-              <fileMappers>
-                <fileMapper implementation="org.codehaus.plexus.components.io.filemappers.FlattenFileMapper"/>
-              </fileMappers>
               <outputDirectory>${project.basedir}/../examples/bulwark/public/three</outputDirectory>
             </configuration>
           </execution>
