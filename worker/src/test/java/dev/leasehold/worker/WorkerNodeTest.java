@@ -26,8 +26,20 @@ class WorkerNodeTest {
   private final CompletableFuture<Boolean> firstRenewal = new CompletableFuture<>();
   private final CompletableFuture<Boolean> announcement = new CompletableFuture<>();
 
+  private volatile boolean answersRenewals = true;
+
   @Test
   void announcesForcedCollectionToTheLeader() throws Exception {
+    checkAnnouncement(Duration.ZERO);
+  }
+
+  @Test
+  void announcesForcedCollectionWhileRenewalsAreUnanswered() throws Exception {
+    answersRenewals = false;
+    checkAnnouncement(Duration.ofSeconds(1));
+  }
+
+  private void checkAnnouncement(Duration delay) throws Exception {
     try (WorkerNode _ =
         WorkerNode.start(
             new WorkerConfig("worker-0", null, List.of("store"), 1),
@@ -43,6 +55,7 @@ class WorkerNodeTest {
                       throw new IllegalStateException("No object runs");
                     }))) {
       firstRenewal.get(60, TimeUnit.SECONDS);
+      Thread.sleep(delay);
 
       // Its public callers collect only in a nearly full heap.
       Method collectGarbage = HeapUsage.class.getDeclaredMethod("collectGarbage");
@@ -92,9 +105,11 @@ class WorkerNodeTest {
     if (message instanceof WorkerMessage.Attach) {
       responder.accept(new WorkerMessage.Attached(1, 0, WorldSettings.INITIAL));
     } else if (message instanceof WorkerMessage.Renew renewal) {
+      if (answersRenewals) {
       responder.accept(
           new WorkerMessage.Renewed(
               List.of(1L), renewal.sendTimeNanos(), WorkerMessage.MIN_LEASE_NANOS, 0, 0));
+}
       firstRenewal.complete(true);
       if (renewal.pauseNanos() > 0) {
         announcement.complete(true);

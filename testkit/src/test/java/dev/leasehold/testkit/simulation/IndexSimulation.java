@@ -127,11 +127,20 @@ final class IndexSimulation {
   /** Runs the seeds from 1 on, and returns the number of pages that were checked during faults. */
   static int runSeeds(int seedCount) {
     try (SimulatedWorld world = createWorld()) {
-      return IntStream.rangeClosed(1, seedCount).map(seed -> runSeed(seed, world)).sum();
+      List<IllegalStateException> cleanupFailures = new ArrayList<>();
+      int pageCount =
+          IntStream.rangeClosed(1, seedCount)
+              .map(seed -> runSeed(seed, world, cleanupFailures))
+              .sum();
+      // Reported last, so that they hide no seed from the checks of the indexes.
+      if (!cleanupFailures.isEmpty()) {
+        throw cleanupFailures.getFirst();
+      }
+      return pageCount;
     }
   }
 
-  private static int runSeed(long seed, SimulatedWorld world) {
+  private static int runSeed(long seed, SimulatedWorld world, List<IllegalStateException> cleanupFailures) {
     IndexSimulation simulation = new IndexSimulation(seed, world);
     simulation.runWithFaults();
     int pageCount = simulation.checkedPageCount;
@@ -139,7 +148,11 @@ final class IndexSimulation {
     if (!simulation.violations.isEmpty()) {
       throw new IllegalStateException("Seed " + seed + ": " + simulation.violations.getFirst());
     }
-    simulation.moves.checkCleanup();
+    try {
+      simulation.moves.checkCleanup();
+    } catch (IllegalStateException failure) {
+      cleanupFailures.add(failure);
+    }
     return pageCount;
   }
 

@@ -168,7 +168,7 @@ public final class LeaseRenewer implements AutoCloseable, HeapUsage.PauseListene
             selectShards();
           }
           getLeases(lease.getShardId()).add(lease);
-          sendRenewal(lease.getShardId(), List.of(lease));
+          sendRenewal(lease.getShardId(), List.of(lease), /* isAnnouncing= */ false);
         });
   }
 
@@ -198,7 +198,7 @@ public final class LeaseRenewer implements AutoCloseable, HeapUsage.PauseListene
               new Pause(
                   loop.getNanoTime(), pauseNanos, new HashSet<>(links.keySet()), confirmation);
           fallbackLinks.values().forEach(fallback -> fallback.hasPaused = true);
-          renewShards();
+          renewShards(/* isAnnouncing= */ true);
         });
     return confirmation;
   }
@@ -231,7 +231,7 @@ public final class LeaseRenewer implements AutoCloseable, HeapUsage.PauseListene
     if (isClosed) {
       return;
     }
-    renewShards();
+    renewShards(/* isAnnouncing= */ false);
     long intervalNanos = durationNanos / WorkerMessage.RENEWALS_PER_LEASE;
     // A ping shares the packet of a renewal, and so costs a leader none.
     if (loop.getNanoTime() + intervalNanos - pingNanos > LinkMessage.Ping.MAX_INTERVAL_NANOS) {
@@ -247,13 +247,13 @@ public final class LeaseRenewer implements AutoCloseable, HeapUsage.PauseListene
     loop.schedule(intervalNanos, this::renewLeases);
   }
 
-  private void renewShards() {
+  private void renewShards(boolean isAnnouncing) {
     leasesByShard.forEach(
         (shardId, leases) -> {
           boolean isUnanswered =
               !links.containsKey(shardId)
                   || leases.stream().anyMatch(lease -> lease.unansweredRenewalCount > 0);
-          sendRenewal(shardId, leases);
+          sendRenewal(shardId, leases, isAnnouncing);
           if (isUnanswered) {
             sendFallback(shardId, leases);
           }
@@ -270,16 +270,18 @@ public final class LeaseRenewer implements AutoCloseable, HeapUsage.PauseListene
     }
   }
 
-  private void sendRenewal(int shardId, List<RegistrationLease> leases) {
+  private void sendRenewal(int shardId, List<RegistrationLease> leases, boolean isAnnouncing) {
     Link link = links.get(shardId);
     if (link == null) {
       return;
     }
     List<RegistrationLease> renewable = new ArrayList<>();
     for (RegistrationLease lease : leases) {
-      if (lease.unansweredRenewalCount < MAX_UNANSWERED_RENEWALS
+      // A pause does not wait for the leader's answers, so neither may its announcement.
+      if ((isAnnouncing || lease.unansweredRenewalCount < MAX_UNANSWERED_RENEWALS)
           && !lease.isExecutorStalled(loop.getNanoTime())) {
-        lease.unansweredRenewalCount++;
+        lease.unansweredRenewalCount =
+            Math.min(MAX_UNANSWERED_RENEWALS, lease.unansweredRenewalCount + 1);
         renewable.add(lease);
       }
     }
@@ -322,7 +324,7 @@ public final class LeaseRenewer implements AutoCloseable, HeapUsage.PauseListene
       }
       lease.unansweredRenewalCount = 0;
     }
-    sendRenewal(shardId, withheld);
+    sendRenewal(shardId, withheld, /* isAnnouncing= */ false);
   }
 
   private void extendLeases(int shardId, WorkerMessage.Renewed renewed) {
@@ -390,7 +392,7 @@ public final class LeaseRenewer implements AutoCloseable, HeapUsage.PauseListene
     public void onLinkOpened(int shardId, Link link) {
       links.put(shardId, link);
       getLeases(shardId).forEach(lease -> lease.unansweredRenewalCount = 0);
-      sendRenewal(shardId, getLeases(shardId));
+      sendRenewal(shardId, getLeases(shardId), /* isAnnouncing= */ false);
     }
 
     @Override
