@@ -10,3 +10,8 @@ An election makes both conditions likely. Three workers on virtual machines had 
 ## A gauge read the sequencer's map
 
 `leasehold_shard_slow_workers` iterated `WorkerHealth`'s workers on the scraping thread, and threw `ConcurrentModificationException` with 1,000 workers. The sequencer now publishes the count. It has no test.
+
+## A forced collection went unannounced
+
+`WorkerNodeTest` failed once on a loaded machine. The limit of two unanswered renewals also withheld the announcement of a pause, and the collection does not wait for it. An announcement now bypasses that limit.
+A new case with a leader that does not answer failed before the change. That this was the cause of the one failure is inferred.

@@ -106,10 +106,10 @@ class WorkerNodeTest {
       responder.accept(new WorkerMessage.Attached(1, 0, WorldSettings.INITIAL));
     } else if (message instanceof WorkerMessage.Renew renewal) {
       if (answersRenewals) {
-      responder.accept(
-          new WorkerMessage.Renewed(
-              List.of(1L), renewal.sendTimeNanos(), WorkerMessage.MIN_LEASE_NANOS, 0, 0));
-}
+        responder.accept(
+            new WorkerMessage.Renewed(
+                List.of(1L), renewal.sendTimeNanos(), WorkerMessage.MIN_LEASE_NANOS, 0, 0));
+      }
       firstRenewal.complete(true);
       if (renewal.pauseNanos() > 0) {
         announcement.complete(true);

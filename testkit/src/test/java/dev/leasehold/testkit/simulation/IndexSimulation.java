@@ -140,7 +140,8 @@ final class IndexSimulation {
     }
   }
 
-  private static int runSeed(long seed, SimulatedWorld world, List<IllegalStateException> cleanupFailures) {
+  private static int runSeed(
+      long seed, SimulatedWorld world, List<IllegalStateException> cleanupFailures) {
     IndexSimulation simulation = new IndexSimulation(seed, world);
     simulation.runWithFaults();
     int pageCount = simulation.checkedPageCount;
