@@ -19,3 +19,5 @@ at most 4 s, and had no violation.
 Suspects are the method profiles, the generated codecs and the pacing of late ticks; it is not bisected.
 
 In the last run, the histogram of tick lateness had a value above its highest bucket during the steady state, beside a p99.9 of 100 ms. Its final check found every tick. The cause is unknown.
+
+Three further runs were to compare the profiles on and off. They gave no result, since each passed its time limit or was ended. In the one that was read, the host withheld 5 to 7 cores; the load was not held, and a worker's failover took 3.9 s.
