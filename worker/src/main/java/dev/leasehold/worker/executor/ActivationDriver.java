@@ -509,7 +509,7 @@ final class ActivationDriver implements Scheduler.Tasks {
 
   private void refreshIndexKeys(Activation activation) {
     turn.begin(activation);
-    handlers.updateIndexKeys();
+    handlers.getIndexKeys().updateIndexKeys();
     turn.writeRecord(activation, 0);
     activation.markBackgroundUse();
     activation.markUsed(activation.getLastUseNanos());

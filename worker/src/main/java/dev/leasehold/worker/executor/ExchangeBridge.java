@@ -90,7 +90,7 @@ final class ExchangeBridge implements ExchangeHost {
 
   @Override
   public @Nullable Legs runPlan(OperationId operation) {
-    PlanResult plan = handlers.runPlan(operation);
+    PlanResult plan = handlers.getExchangeSteps().runPlan(operation);
     if (plan.failure() != null) {
       rejectOperation(operation, plan.failure());
     }
@@ -99,7 +99,7 @@ final class ExchangeBridge implements ExchangeHost {
 
   @Override
   public boolean runCommit(OperationId operation, byte[] callResults) {
-    Failure failure = handlers.runCommit(operation, callResults);
+    Failure failure = handlers.getExchangeSteps().runCommit(operation, callResults);
     if (failure != null) {
       rejectOperation(operation, failure);
     }
@@ -121,8 +121,10 @@ final class ExchangeBridge implements ExchangeHost {
     CallOutcome outcome =
         failure != null
             ? new CallFailure(failure)
-            : handlers.previewCall(
-                requireNonNull(method), call.argumentsJson().getBytes(UTF_8), caller, chain);
+            : handlers
+                .getExchangeSteps()
+                .previewCall(
+                    requireNonNull(method), call.argumentsJson().getBytes(UTF_8), caller, chain);
     if (outcome instanceof CallFailure(Failure cause)) {
       turn.history.setFailure(
           chain.callId(), call.method(), activation.getBoundReleaseNumber(), cause.code());
@@ -132,7 +134,9 @@ final class ExchangeBridge implements ExchangeHost {
 
   @Override
   public void applyCall(String caller, ObjectLeg.Call call, byte[] origin, PreparedCall prepared) {
-    handlers.applyCall(caller, call.method(), CHAIN_CODEC.decode(origin), prepared);
+    handlers
+        .getExchangeSteps()
+        .applyCall(caller, call.method(), CHAIN_CODEC.decode(origin), prepared);
   }
 
   @Override
@@ -196,7 +200,7 @@ final class ExchangeBridge implements ExchangeHost {
   public void previewHook(Hook hook, String legJson, @Nullable String player) {
     MethodBinding function = findHook(hook);
     if (function != null) {
-      handlers.previewHook(function, legJson.getBytes(UTF_8), player);
+      handlers.getExchangeSteps().previewHook(function, legJson.getBytes(UTF_8), player);
     }
   }
 
@@ -213,7 +217,7 @@ final class ExchangeBridge implements ExchangeHost {
 
   @Override
   public Function<Hook, @Nullable Failure> startHookLimit(@Nullable String player) {
-    var limit = handlers.startHookLimit(player);
+    var limit = handlers.getExchangeSteps().startHookLimit(player);
     return hook -> limit.apply(findHook(hook));
   }
 
@@ -236,7 +240,7 @@ final class ExchangeBridge implements ExchangeHost {
     Failure failure = checkCreation(request.chain());
     return failure != null
         ? failure
-        : handlers.initObject(request.arguments(), creator, request.chain());
+        : handlers.getCreator().initObject(request.arguments(), creator, request.chain());
   }
 
   private @Nullable Failure checkCreation(Chain chain) {
@@ -263,16 +267,18 @@ final class ExchangeBridge implements ExchangeHost {
     Failure failure = checkCreation(chain);
     return failure != null
         ? failure
-        : handlers.prepareObject(
-            argumentsJson.getBytes(UTF_8),
-            creator,
-            chain,
-            effect -> effectSink.accept(InitEffect.CODEC.encode(effect)));
+        : handlers
+            .getCreator()
+            .prepareObject(
+                argumentsJson.getBytes(UTF_8),
+                creator,
+                chain,
+                effect -> effectSink.accept(InitEffect.CODEC.encode(effect)));
   }
 
   @Override
   public void publishObject(List<byte[]> effects) {
-    handlers.completeCreation();
+    handlers.getCreator().completeCreation();
     // A release with another stateVersion may have been deployed since init ran.
     turn.getActivation().invalidateBinding();
     for (byte[] effect : effects) {

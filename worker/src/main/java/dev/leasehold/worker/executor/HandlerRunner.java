@@ -3,38 +3,22 @@ package dev.leasehold.worker.executor;
 import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.object.exchange.ExchangeAgent;
-import dev.leasehold.object.exchange.ExchangeHost;
 import dev.leasehold.object.exchange.OperationId;
-import dev.leasehold.object.exchange.PreparedCall;
 import dev.leasehold.object.schedule.SleepTable;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.ObjectIds;
 import dev.leasehold.protocol.control.ScriptLogEntry;
-import dev.leasehold.protocol.index.IndexKeys;
 import dev.leasehold.protocol.object.ObjectReply.Failure;
-import dev.leasehold.protocol.release.IndexManifest;
-import dev.leasehold.protocol.release.Release;
-import dev.leasehold.protocol.release.TypeManifest;
-import dev.leasehold.script.CallPreview;
 import dev.leasehold.script.HandlerKind;
 import dev.leasehold.script.Invocation;
-import dev.leasehold.script.PlanResult;
 import dev.leasehold.script.ScriptInstance;
 import dev.leasehold.script.StepResult;
 import dev.leasehold.script.SuspendedHandler;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Starts and resumes handlers in the current turn. */
 final class HandlerRunner {
   static final byte[] NO_ARGUMENTS = {};
-
-  /** One exchange's hooks may stall the executor as long as a step that is ended by force. */
-  private static final int HOOK_LIMIT_FACTOR = OverrunBudget.ABANDONMENT_TOKEN_COUNT;
 
   private final ExecutorContext context;
   private final TurnClock clock;
@@ -43,6 +27,9 @@ final class HandlerRunner {
   private final ExchangeBridge exchanges;
   private final ScriptBridge host;
   private final ReplySender replies;
+  private final ExchangeStepRunner exchangeSteps;
+  private final ObjectCreator creator;
+  private final IndexKeyUpdater indexKeys;
   private long currentHandlerId;
 
   HandlerRunner(
@@ -59,7 +46,10 @@ final class HandlerRunner {
     replies = new ReplySender(clock, turn);
     exchanges = new ExchangeBridge(clock, turn, chainBudget, this);
     host = new ScriptBridge(context, clock, turn, releases, chainBudget, memory, exchanges);
-    turn.setIndexKeyUpdater(this::updateIndexKeys);
+    exchangeSteps = new ExchangeStepRunner(context, clock, turn, host, this);
+    creator = new ObjectCreator(context, clock, turn, host, this);
+    indexKeys = new IndexKeyUpdater(turn, releases, host, this);
+    turn.setIndexKeyUpdater(indexKeys::updateIndexKeys);
   }
 
   /** Returns the ID of the handler whose step ran last, or 0 if that was its first step. */
@@ -77,6 +67,18 @@ final class HandlerRunner {
 
   ExchangeBridge getExchangeHost() {
     return exchanges;
+  }
+
+  ExchangeStepRunner getExchangeSteps() {
+    return exchangeSteps;
+  }
+
+  ObjectCreator getCreator() {
+    return creator;
+  }
+
+  IndexKeyUpdater getIndexKeys() {
+    return indexKeys;
   }
 
   Chain createChain(@Nullable String callId) {
@@ -146,9 +148,8 @@ final class HandlerRunner {
             chain,
             clock.getWallTimeMillis(),
             turn.getRoot());
-    host.beginStep(handler, method.kind == HandlerKind.TICK);
+    beginFirstStep(handler, method.kind == HandlerKind.TICK);
     host.setCaller(caller);
-    currentHandlerId = 0;
     turn.chargeTo(method);
     turn.history.setHandler(chain.callId(), method.name, type.releaseNumber);
     StepResult result;
@@ -176,195 +177,10 @@ final class HandlerRunner {
     return result;
   }
 
-  /**
-   * See {@link ScriptInstance#previewHook}. A failure is reported only when the hook really runs.
-   */
-  void previewHook(MethodBinding hook, byte[] arguments, @Nullable String player) {
-    Activation activation = turn.getActivation();
-    if (hook.overruns.checkBudget(activation.objectId, player, clock.getNanoTime()) != null) {
-      return;
-    }
-    TypeBinding type = requireNonNull(activation.getType());
-    host.beginStep(
-        new HandlerContext(
-            ReplyAddress.NONE,
-            hook.name,
-            type.releaseNumber,
-            createOwnChain().withPlayer(player),
-            clock.getWallTimeMillis(),
-            turn.getRoot()),
-        false);
+  /** Begins a step that continues no suspended handler. */
+  void beginFirstStep(HandlerContext handler, boolean isTick) {
+    host.beginStep(handler, isTick);
     currentHandlerId = 0;
-    turn.chargeTo(hook);
-    chargeIfOverrun(
-        activation
-            .getScript()
-            .previewHook(
-                type.scripts, new Invocation(hook.kind, hook.name, arguments, null, null), host)
-            .limitExceeded());
-  }
-
-  /** See {@link ExchangeHost#previewCall}. {@code method} has passed its checks. */
-  ExchangeHost.CallOutcome previewCall(
-      MethodBinding method, byte[] arguments, String caller, Chain chain) {
-    Activation activation = turn.getActivation();
-    TypeBinding type = requireNonNull(activation.getType());
-    HandlerContext handler = enterCall(method.name, type.releaseNumber, chain);
-    turn.chargeTo(method);
-    var invocation = new Invocation(method.kind, method.name, arguments, caller, chain.callId());
-    List<PreparedCall.Effect> effects = new ArrayList<>(0);
-    CallPreview preview =
-        host.recordEffects(
-            effects, () -> activation.getScript().previewCall(type.scripts, invocation, host));
-    chargeIfOverrun(preview.step().limitExceeded());
-    Failure failure = preview.step().failure();
-    if (failure != null) {
-      reportFailure(handler, failure);
-      return new ExchangeHost.CallFailure(failure);
-    }
-    return new ExchangeHost.CallSuccess(
-        requireNonNull(preview.step().result()), new PreparedCall(preview.changes(), effects));
-  }
-
-  /** See {@link ExchangeHost#applyCall}. */
-  void applyCall(String caller, String method, Chain chain, PreparedCall call) {
-    enterCall(method, turn.getActivation().getReleaseNumber(), chain);
-    host.setCaller(caller);
-    turn.getActivation().getScript().applyCallChanges(call.changes());
-    call.effects().forEach(host::applyEffect);
-    host.endStep();
-  }
-
-  private HandlerContext enterCall(String method, int releaseNumber, Chain chain) {
-    var handler =
-        new HandlerContext(
-            ReplyAddress.NONE,
-            method,
-            releaseNumber,
-            chain,
-            clock.getWallTimeMillis(),
-            turn.getRoot());
-    host.beginStep(handler, false);
-    currentHandlerId = 0;
-    turn.history.setHandler(chain.callId(), method, releaseNumber);
-    return handler;
-  }
-
-  /** Limits the hook runs that follow. Passing the limit is an overrun of the given hook. */
-  Function<@Nullable MethodBinding, @Nullable Failure> startHookLimit(@Nullable String player) {
-    BooleanSupplier isExceeded = context.engine().startCpuLimit(HOOK_LIMIT_FACTOR);
-    return hook -> {
-      if (!isExceeded.getAsBoolean()) {
-        return null;
-      }
-      if (hook != null) {
-        // Without a player, more tokens would stop every exchange of the object for minutes.
-        int tokenCount = player == null ? 1 : HOOK_LIMIT_FACTOR;
-        hook.overruns.chargeOverrun(
-            turn.getActivation().objectId, player, tokenCount, context.getLoop().getNanoTime());
-      }
-      return Failure.createScriptError(
-          "The hooks for one exchange exceeded %d times the CPU limit of a turn; use fewer legs"
-              .formatted(HOOK_LIMIT_FACTOR));
-    };
-  }
-
-  /** Creates the object by running {@code init}. Returns null on success. */
-  @Nullable Failure initObject(byte[] arguments, @Nullable String caller, Chain chain) {
-    Failure failure = runInit(arguments, caller, chain);
-    if (failure == null) {
-      completeCreation();
-    }
-    return failure;
-  }
-
-  /** Runs {@code init} without {@link #completeCreation}. Returns null on success. */
-  @Nullable Failure prepareObject(
-      byte[] arguments, String caller, Chain chain, Consumer<InitEffect> effectSink) {
-    return host.divertEffects(effectSink, () -> runInit(arguments, caller, chain));
-  }
-
-  private @Nullable Failure runInit(byte[] arguments, @Nullable String caller, Chain chain) {
-    Activation activation = turn.getActivation();
-    TypeBinding type = requireNonNull(activation.getType());
-    if (type.creationLimit.isExhausted(chain.creatorTypes(), clock.getNanoTime())) {
-      return type.creationLimit.createFailure(clock.getNanoTime());
-    }
-    Failure failure =
-        startHandler(type.init, arguments, caller, chain, ReplyAddress.NONE).failure();
-    if (failure == null) {
-      activation.getSchedule().setCreatorTypes(chain.creatorTypes());
-    }
-    return failure;
-  }
-
-  /** Makes an object exist whose {@code init} has succeeded. */
-  void completeCreation() {
-    Activation activation = turn.getActivation();
-    activation.markCreated();
-    enterRuntime("init");
-    host.planFirstTick();
-    TypeBinding type = activation.getType();
-    if (type != null
-        && type.creationLimit.countCreation(
-            activation.getSchedule().getCreatorTypes(),
-            context.limits().maxPopulationGrowth(),
-            clock.getNanoTime())) {
-      logError("init", type.creationLimit.createFailure(clock.getNanoTime()).message());
-    }
-  }
-
-  /** Makes a destroyed object exist again. Its ticks start anew. */
-  void reviveObject() {
-    turn.getActivation().markRevived();
-    enterRuntime("restore");
-    host.planFirstTick();
-  }
-
-  /** Gives the next record of the current object the keys of its state. */
-  void updateIndexKeys() {
-    Activation activation = turn.getActivation();
-    TypeBinding type = activation.getType();
-    byte[] keys;
-    if (!activation.exists() || type == null || type.manifest.indexes().isEmpty()) {
-      keys = IndexKeys.NONE;
-    } else if (activation.getBlockingFailure() != null) {
-      // An edit may end the block. Without keys, the index is incomplete until that is known.
-      keys =
-          activation.isBindingOutdated()
-              ? IndexKeys.NONE
-              : IndexKeys.createPlaceholders(listIndexes(activation, type));
-    } else if (activation.getScript().getStateVersion() != type.manifest.stateVersion()) {
-      keys = IndexKeys.NONE;
-    } else {
-      host.beginStep(type.indexContext, false);
-      currentHandlerId = 0;
-      keys =
-          activation
-              .getScript()
-              .computeIndexKeys(type.scripts, listIndexes(activation, type), host);
-    }
-    IndexKeyState.getOrCreate(activation).setKeys(keys);
-  }
-
-  /**
-   * While its migration waits, an object shows its old state. A function that the active release
-   * has left unchanged gives the key of that state, so the object need not delay the new index.
-   */
-  private List<IndexManifest> listIndexes(Activation activation, TypeBinding type) {
-    Release active = activation.isAwaitingMigration() ? releases.findActiveRelease() : null;
-    TypeManifest next = active == null ? null : active.manifest().findType(type.manifest.name());
-    if (next == null) {
-      return type.manifest.indexes();
-    }
-    return type.manifest.indexes().stream()
-        .map(
-            index ->
-                next.indexes().stream()
-                    .filter(later -> later.functionId() == index.functionId())
-                    .findFirst()
-                    .orElse(index))
-        .toList();
   }
 
   /** Logs an error that belongs to no handler under the name {@code function}. */
@@ -373,7 +189,7 @@ final class HandlerRunner {
     host.log(ScriptLogEntry.SCRIPT_ERROR, message);
   }
 
-  private void enterRuntime(String function) {
+  void enterRuntime(String function) {
     host.beginStep(
         new HandlerContext(
             ReplyAddress.NONE,
@@ -405,34 +221,6 @@ final class HandlerRunner {
               .getScript()
               .reject(operation.handlerId(), operation.index(), failure, host));
     }
-  }
-
-  PlanResult runPlan(OperationId operation) {
-    // Waiting for the end of a quarantine would keep the other participants' assets reserved.
-    Failure blockingFailure = turn.getActivation().getBlockingFailure();
-    if (blockingFailure != null) {
-      return PlanResult.createFailed(blockingFailure);
-    }
-    if (enterHandler(operation.handlerId()) == null) {
-      return PlanResult.createFailed(
-          Failure.createScriptError("The handler of the exchange has ended"));
-    }
-    host.markPlan();
-    PlanResult result =
-        turn.getActivation().getScript().runPlan(operation.handlerId(), operation.index(), host);
-    chargeIfOverrun(result.limitExceeded());
-    return result;
-  }
-
-  @Nullable Failure runCommit(OperationId operation, byte[] callResults) {
-    enterHandler(operation.handlerId());
-    PlanResult result =
-        turn.getActivation()
-            .getScript()
-            .runCommit(operation.handlerId(), operation.index(), callResults, host);
-    chargeIfOverrun(result.limitExceeded());
-    host.endStep();
-    return result.failure();
   }
 
   /** Ends a suspended handler, if it is still there, without running further code. */
@@ -512,7 +300,7 @@ final class HandlerRunner {
   }
 
   /** Makes a suspended handler the current one, or returns null if it is gone. */
-  private @Nullable HandlerContext enterHandler(long handlerId) {
+  @Nullable HandlerContext enterHandler(long handlerId) {
     byte[] attachment = turn.getActivation().getScript().getAttachment(handlerId);
     if (attachment == null) {
       return null;
@@ -555,7 +343,7 @@ final class HandlerRunner {
     completeStep(handler, result);
   }
 
-  private void chargeIfOverrun(boolean limitExceeded) {
+  void chargeIfOverrun(boolean limitExceeded) {
     if (limitExceeded) {
       chargeOverrun(1);
     }
@@ -626,7 +414,7 @@ final class HandlerRunner {
   }
 
   /** Logs errors, and refusals that no caller would see. */
-  private void reportFailure(HandlerContext handler, Failure failure) {
+  void reportFailure(HandlerContext handler, Failure failure) {
     if (failure.code() == ErrorCode.SCRIPT_ERROR) {
       MethodBinding method = turn.getChargedMethod();
       if (method != null) {

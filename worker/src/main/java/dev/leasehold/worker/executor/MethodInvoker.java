@@ -132,7 +132,7 @@ final class MethodInvoker {
       failure = chainBudget.checkLimits(chain);
     }
     if (failure == null && !activation.exists()) {
-      failure = handlers.initObject(HandlerRunner.NO_ARGUMENTS, caller, chain);
+      failure = handlers.getCreator().initObject(HandlerRunner.NO_ARGUMENTS, caller, chain);
     }
     if (failure == null && requireNonNull(activation.getType()).isQueue) {
       activation.recordQueueCall(name);

@@ -60,7 +60,7 @@ record RestorationBridge(Turn turn, HandlerRunner handlers) implements Restorati
       activation.volatileObject.invalidateState();
     }
     if (leg.revival() != null) {
-      handlers.reviveObject();
+      handlers.getCreator().reviveObject();
     }
     QueueBridge queues = handlers.getQueues();
     if (queues.publishesLedger()) {

@@ -306,7 +306,7 @@ final class SessionHooks {
     }
     return activation.isDestroyed() || !type.manifest.autoCreate()
         ? RequestFailures.createMissingObject(activation)
-        : handlers.initObject(HandlerRunner.NO_ARGUMENTS, activation.objectId, chain);
+        : handlers.getCreator().initObject(HandlerRunner.NO_ARGUMENTS, activation.objectId, chain);
   }
 
   /** Returns why the connection must be attached later, or null. */

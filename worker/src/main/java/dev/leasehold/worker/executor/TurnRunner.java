@@ -477,7 +477,7 @@ final class TurnRunner {
       activation.adoptRelease();
       // The keys have new IDs, even if the state is unchanged.
       if (activation.indexKeys != null) {
-        handlers.updateIndexKeys();
+        handlers.getIndexKeys().updateIndexKeys();
       }
     }
     turn.finish();
