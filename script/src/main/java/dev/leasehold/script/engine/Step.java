@@ -10,7 +10,6 @@ import dev.leasehold.script.HandlerKind;
 import dev.leasehold.script.Invocation;
 import dev.leasehold.script.ScriptHost;
 import dev.leasehold.script.StepResult;
-import dev.leasehold.script.check.KeptChangeCheck;
 import dev.leasehold.script.graal.Execution;
 import dev.leasehold.script.graal.Promises;
 import dev.leasehold.script.graal.ScriptErrors;
@@ -22,11 +21,9 @@ import dev.leasehold.script.replay.StepInput;
 import dev.leasehold.script.state.InvalidValueException;
 import dev.leasehold.script.state.StateTree;
 import dev.leasehold.script.state.Transaction;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.ToLongFunction;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,7 +38,6 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("ReferenceEquality") // Nodes and script values have identity.
 sealed class Step permits RerunStep, IndexStep {
   private static final Logger LOGGER = LoggerFactory.getLogger(Step.class);
-  private static final Pattern ENGINE_ERROR = Pattern.compile("(Type|Range|Reference|Syntax)Error");
   private static final int MAX_RESULT_BYTES = 16 << 20;
   private static final int MAX_CALL_RESULT_BYTES = 1 << 20;
 
@@ -84,19 +80,11 @@ sealed class Step permits RerunStep, IndexStep {
   /** Null unless the script has failed in a way that its changes may not be meant for. */
   private @Nullable FailureOrigin failureOrigin;
 
-  /** Whether the changes before a failure can be those of a {@code catch} or {@code finally}. */
-  private enum FailureOrigin {
-    /** The step began with a result, or the engine has raised the error. */
-    NEW_ERROR,
-    /** The step began with another rejection, or passes an earlier one on. */
-    POSSIBLE_CLEANUP
-  }
-
   /** What the step's input has rejected a promise with, or null. */
   @Nullable Object rejection;
 
   /** Whether the step had made a change at its first refusal; null if it has none. */
-  private @Nullable Boolean hadChangeAtRefusal;
+  @Nullable Boolean hadChangeAtRefusal;
 
   private @Nullable Long timeMillis;
   private boolean isExchangeCall;
@@ -204,7 +192,7 @@ sealed class Step permits RerunStep, IndexStep {
     transaction.markPostponed();
   }
 
-  private boolean isFirstStep() {
+  boolean isFirstStep() {
     return StepInput.getOriginal(input) instanceof StepInput.Start;
   }
 
@@ -298,7 +286,7 @@ sealed class Step permits RerunStep, IndexStep {
     if (!isExchangeCallback()) {
       takeReply();
     }
-    checkRejections();
+    UnhandledRejections.checkRejections(this);
   }
 
   boolean isUndoneByFailure() {
@@ -369,50 +357,6 @@ sealed class Step permits RerunStep, IndexStep {
       throw error;
     }
     recordFailure(thrown, error);
-  }
-
-  /**
-   * A rejection that nothing handles fails a step that can still be undone, once its function has
-   * returned. Otherwise it is reported: at once after the reply, and else when the handler ends,
-   * because the function may still await it.
-   */
-  private void checkRejections() {
-    List<?> rejections = release.promises.getUnhandledRejections();
-    if (rejections.isEmpty() && continuation.unhandledRejections.isEmpty()) {
-      return;
-    }
-    boolean hasReturned = continuation.returnedValue == null;
-    if (isExchangeCallback() || (hasReturned && isFirstStep())) {
-      if (failure == null && !rejections.isEmpty()) {
-        Object reason = Promises.takeOutcome(rejections.getFirst());
-        recordFailure(reason, reason);
-      }
-      return;
-    }
-    List<Object> reported =
-        new ArrayList<>(isHandlerFinished() ? continuation.unhandledRejections : List.of());
-    if (hasReturned) {
-      reported.addAll(rejections);
-    } else if (continuation.unhandledRejections.isEmpty()) {
-      continuation.unhandledRejections = new ArrayList<>(rejections);
-    } else {
-      continuation.unhandledRejections.addAll(rejections);
-    }
-    reportRejections(reported);
-  }
-
-  private void reportRejections(List<Object> rejectedPromises) {
-    List<Failure> causes = new ArrayList<>();
-    for (Object promise : rejectedPromises) {
-      if (!Promises.isHandled(promise)) {
-        Object reason = Promises.takeOutcome(promise);
-        causes.add(release.failures.toFailure(this, reason, reason));
-      }
-    }
-    if (!causes.isEmpty()) {
-      unhandledFailure = Failures.combineFailures(causes);
-      hostAccess.log("script_error", "Unhandled rejection: " + unhandledFailure.message());
-    }
   }
 
   void prepareChanges() {
@@ -499,27 +443,13 @@ sealed class Step permits RerunStep, IndexStep {
   }
 
   /** {@code stackSource} is the value, or the exception that carried it. */
-  private void recordFailure(Object thrown, Object stackSource) {
+  void recordFailure(Object thrown, Object stackSource) {
     failure = release.failures.toFailure(this, thrown, stackSource);
     result = null;
     if (isExchangeCallback()) {
       getExchange().thrownValue = thrown;
     }
-    failureOrigin = thrown == rejection ? null : findFailureOrigin(thrown, failure);
-  }
-
-  private @Nullable FailureOrigin findFailureOrigin(Object thrown, Failure cause) {
-    if (release.failures.isCallError(thrown)) {
-      if (Boolean.FALSE.equals(hadChangeAtRefusal)) {
-        return null;
-      }
-      return hadChangeAtRefusal != null && rejection == null
-          ? FailureOrigin.NEW_ERROR
-          : FailureOrigin.POSSIBLE_CLEANUP;
-    }
-    return rejection == null || ENGINE_ERROR.matcher(cause.message()).lookingAt()
-        ? FailureOrigin.NEW_ERROR
-        : FailureOrigin.POSSIBLE_CLEANUP;
+    failureOrigin = FailureOrigin.findOrigin(this, thrown, failure);
   }
 
   /** Called by {@code refuse}, and for the runtime's synchronous refusals. */
@@ -531,15 +461,10 @@ sealed class Step permits RerunStep, IndexStep {
 
   /** See {@link StepResult#hasKeptChanges}. */
   boolean hasKeptChanges() {
-    if (failureOrigin == null
-        || undone
-        || (changes.length == 0 && hostAccess.getEffectCount() == 0)) {
-      return false;
-    }
-    KeptChangeCheck.Intent intent = release.findIntent(getType(), handler.invocation.name());
-    return intent == null
-        || (intent == KeptChangeCheck.Intent.WRITES_IN_CLEANUP
-            && failureOrigin == FailureOrigin.NEW_ERROR);
+    return failureOrigin != null
+        && !undone
+        && (changes.length > 0 || hostAccess.getEffectCount() > 0)
+        && failureOrigin.isUnintended(release.findIntent(getType(), handler.invocation.name()));
   }
 
   /** Undoes the step for a reason that the script cannot catch. */

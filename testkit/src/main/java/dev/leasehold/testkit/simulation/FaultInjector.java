@@ -119,7 +119,7 @@ final class FaultInjector {
     Collections.shuffle(stores, random);
     SimulatedWorker worker = cluster.pickRandom(cluster.workers.values());
     Set<String> spared = new HashSet<>();
-    while (!cluster.hasMajorityOfEveryShard(spared)) {
+    while (!cluster.catalog.hasMajorityOfEveryShard(spared)) {
       spared.add(stores.get(spared.size()));
     }
     spared.add(worker.process.name);

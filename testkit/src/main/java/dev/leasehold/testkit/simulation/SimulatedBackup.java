@@ -25,7 +25,7 @@ final class SimulatedBackup {
     this.cluster = cluster;
     cutId = cluster.random.nextLong();
     shardIds = cluster.listShardIds();
-    comparisons = shardIds.stream().map(cluster::getComparison).toList();
+    comparisons = shardIds.stream().map(cluster.catalog::getComparison).toList();
     initialEntryCounts =
         shardIds.stream().map(shardId -> cluster.shards.get(shardId).getCommittedCount()).toList();
   }
@@ -108,7 +108,7 @@ final class SimulatedBackup {
     ShardMap shardMap = states.getFirst().getShardMap();
     return shardMap.getShardIds().equals(shardIds)
         && states.stream().allMatch(state -> state.getShardMap().equals(shardMap))
-        && comparisons.equals(shardIds.stream().map(cluster::getComparison).toList());
+        && comparisons.equals(shardIds.stream().map(cluster.catalog::getComparison).toList());
   }
 
   void checkCut(List<ShardState> states) {

@@ -19,9 +19,7 @@ import dev.leasehold.protocol.shard.GatewayMessage;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.protocol.shard.WorldSettings;
-import dev.leasehold.store.shard.state.ShardMetadata;
 import dev.leasehold.store.shard.state.ShardRestore;
-import dev.leasehold.store.shard.state.StorageKeys;
 import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.EventLoop;
 import dev.leasehold.transport.InputBudget;
@@ -77,9 +75,9 @@ public final class SimulatedCluster {
   final Map<String, SimulatedWorker> workers = new TreeMap<>();
   final Map<String, SimulatedApiNode> gateways = new TreeMap<>();
   final SimulatedCells cells;
+  final SimulatedCatalog catalog;
   final Map<String, SimulatedStore> stores = new TreeMap<>();
   private final Map<String, SimulatedProcess> processes = new TreeMap<>();
-  private final List<ReplicaComparison> comparisons = new ArrayList<>();
   private final SimulatedWorld world;
   private final Options options;
   final MeterRegistry workerMeters = new SimpleMeterRegistry();
@@ -200,8 +198,9 @@ public final class SimulatedCluster {
     network = new SimulatedNetwork(scheduler, random.split(), options.maxLatencyNanos());
     storeNames =
         IntStream.range(0, options.storeCount()).mapToObj(index -> "store-" + index).toList();
+    catalog = new SimulatedCatalog(this, options.replicaCount());
     for (int shardId = 0; shardId < options.shardCount(); shardId++) {
-      addGroup(shardId);
+      catalog.addGroup(shardId);
     }
     cells = new SimulatedCells(workers, scheduler, this::listShardIds);
     operatorRouter =
@@ -442,29 +441,7 @@ public final class SimulatedCluster {
 
   /** Runs until no message, handler or exchange is open. */
   public void waitUntilIdle() {
-    long deadlineNanos = scheduler.getNanoTime() + TIMEOUT.toNanos();
-    List<Long> previousCounts = List.of();
-    while (true) {
-      List<ShardResponse.Status> statuses =
-          sendToAllShards(new ShardRequest.GetStatus(), ShardResponse.Status.class);
-      List<Long> counts =
-          statuses.stream()
-              .filter(ShardResponse.Status::isIdle)
-              .map(ShardResponse.Status::sentMessageCount)
-              .toList();
-      if (counts.size() == statuses.size() && counts.equals(previousCounts)) {
-        return;
-      }
-      if (scheduler.getNanoTime() > deadlineNanos) {
-        throw new IllegalStateException(
-            "The world did not become idle: "
-                + statuses
-                + " "
-                + listObjects(ShardRequest.ObjectFilter.OPEN_WORK));
-      }
-      previousCounts = counts;
-      runFor(Duration.ofMillis(100));
-    }
+    IdleWorld.waitUntilIdle(this, TIMEOUT);
   }
 
   public List<ShardResponse.ObjectSummary> listObjects(ShardRequest.ObjectFilter filter) {
@@ -493,60 +470,12 @@ public final class SimulatedCluster {
         .toList();
   }
 
-  /** Starts the replicas of a shard that {@code shardMap} does not have yet. */
-  void createGroup(int shardId, ShardMap shardMap) {
-    var metadata =
-        new ShardResponse.StorageEntry(
-            StorageKeys.getFirstKey(StorageKeys.METADATA),
-            ShardMetadata.createInitial(shardMap).encode());
-    addGroup(shardId).seedStorage(new MemoryStorage(List.of(metadata)));
-    updateStores(shardId);
-  }
-
-  void deleteGroup(int shardId) {
-    shards.get(shardId).stop();
-    updateStores(shardId);
-  }
-
-  private SimulatedGroup addGroup(int shardId) {
-    SimulatedGroup group = new SimulatedGroup(scheduler, network, random.split());
-    group.proposalListener = entry -> proposalListener.accept(shardId, entry);
-    if (!shards.isEmpty()) {
-      group.restrictLeaders(shards.getFirst().getLeaderFilter());
-    }
-    if (shardId == shards.size()) {
-      shards.add(group);
-      comparisons.add(new ReplicaComparison(shardId));
-    } else {
-      shards.set(shardId, group);
-      comparisons.set(shardId, comparisons.get(shardId).createSuccessor());
-    }
-    return group;
-  }
-
-  private void updateStores(int shardId) {
-    stores.forEach(
-        (name, store) -> {
-          if (!getProcess(name).isKilled()) {
-            store.updateGroup(shardId);
-          }
-        });
-  }
-
-  boolean hostsEveryShardOnEveryStore() {
-    return storeNames.size() == options.replicaCount();
-  }
-
   ShardMap getInitialMap() {
     return initialMap;
   }
 
   long drawShardHeapBytes() {
     return options.shardHeapBytes().applyAsLong(random);
-  }
-
-  ReplicaComparison getComparison(int shardId) {
-    return comparisons.get(shardId);
   }
 
   boolean checksState() {
@@ -581,21 +510,7 @@ public final class SimulatedCluster {
   }
 
   List<Integer> listHostedShards(String storeName) {
-    int storeIndex = storeNames.indexOf(storeName);
-    return listShardIds().stream()
-        .filter(
-            shardId ->
-                Math.floorMod(storeIndex - shardId * options.replicaCount(), storeNames.size())
-                    < options.replicaCount())
-        .toList();
-  }
-
-  boolean hasMajorityOfEveryShard(Collection<String> names) {
-    return listShardIds().stream()
-        .allMatch(
-            shardId ->
-                names.stream().filter(name -> listHostedShards(name).contains(shardId)).count()
-                    > options.replicaCount() / 2);
+    return catalog.listHostedShards(storeName);
   }
 
   private CallKey createCallKey() {

@@ -59,7 +59,7 @@ final class SimulatedMoves {
             .filter(id -> !shardMap.hasShard(id))
             .findFirst()
             .orElseThrow();
-    cluster.createGroup(shardId, shardMap);
+    cluster.catalog.createGroup(shardId, shardMap);
     return sendRequest(shardId, new ShardRequest.SetSettings(cluster.getSettings()))
         .thenCompose(_ -> publishMap(shardMap.addShard(shardId)))
         .thenApply(_ -> shardId);
@@ -69,7 +69,8 @@ final class SimulatedMoves {
   CompletableFuture<?> removeShard(int shardId) {
     List<HashRange> ranges = shardMap.listRanges(shardId);
     return ranges.isEmpty()
-        ? publishMap(shardMap.removeShard(shardId)).thenRun(() -> cluster.deleteGroup(shardId))
+        ? publishMap(shardMap.removeShard(shardId))
+            .thenRun(() -> cluster.catalog.deleteGroup(shardId))
         : moveRange(ranges.getFirst(), pickOtherShard(shardId))
             .thenCompose(_ -> removeShard(shardId));
   }

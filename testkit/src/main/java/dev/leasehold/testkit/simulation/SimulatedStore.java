@@ -90,7 +90,7 @@ final class SimulatedStore {
             ? new CheckedShard(
                 context,
                 view,
-                cluster.getComparison(context.shardId()),
+                cluster.catalog.getComparison(context.shardId()),
                 () -> group.getAppliedCount(process.name))
             : null;
     Shard shard = checked == null ? UpgradingShard.openShard(context, view) : checked.getShard();

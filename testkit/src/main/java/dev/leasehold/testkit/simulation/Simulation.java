@@ -188,7 +188,7 @@ public final class Simulation {
       cluster.scheduler.runFor(cluster.random.nextLong(maxIntervalNanos));
     }
     faults.stop();
-    if (moves != null && !cluster.hostsEveryShardOnEveryStore()) {
+    if (moves != null && !cluster.catalog.hostsEveryShardOnEveryStore()) {
       // The lasting faults spare a majority only of the shards that exist when they begin.
       moves.stopAdditions();
     }
