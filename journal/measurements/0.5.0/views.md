@@ -51,3 +51,6 @@ It then failed in `gateway-failure`, before its history was checked, because two
 | An array of the state | 1 + 3 | 1 + 22 | 2 + 658 |
 | A `SortedMap` of the state | 1 + 4 | 1 + 36 | 6 + 2,114 |
 | A new array, from every member | 6 + 6 | 274 + 153 | 13,705 + 4,034 |
+
+In the seven pairs, the three views ran 10,000, 10,400 and 9,500 unwatched calls a second. A patch's oldest change was 117, 147 and 170 ms old (p50), and a call cost
+each watcher 16, 15 and 11 bytes.
