@@ -24,6 +24,7 @@ import dev.leasehold.transport.ClusterRouter;
 import dev.leasehold.transport.Connection;
 import dev.leasehold.transport.InputBudget;
 import dev.leasehold.transport.OffloadedNetwork;
+import dev.leasehold.transport.QueueLevel;
 import dev.leasehold.transport.clocked.ClockedAcceptor;
 import dev.leasehold.transport.clocked.ClockedNetwork;
 import dev.leasehold.transport.clocked.FrameClock;
@@ -42,6 +43,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -248,10 +250,13 @@ public final class StoreNode implements AutoCloseable {
         .execute(
             () -> {
               long threadId = Thread.currentThread().threadId();
-              FunctionCounter.builder(
-                      SEQUENCER_METRIC_NAME,
-                      this,
-                      _ -> ManagementFactory.getThreadMXBean().getThreadCpuTime(threadId) / 1e9)
+              LongSupplier cpuClock =
+                  () -> ManagementFactory.getThreadMXBean().getThreadCpuTime(threadId);
+              coordinator.addSequencer(
+                  context.shardId(),
+                  cpuClock,
+                  () -> frameClock.getQueueLevel(context.shardId()) != QueueLevel.SHORT);
+              FunctionCounter.builder(SEQUENCER_METRIC_NAME, this, _ -> cpuClock.getAsLong() / 1e9)
                   .baseUnit("seconds")
                   .description(
                       "CPU time of the thread that orders and applies the shard's commands")

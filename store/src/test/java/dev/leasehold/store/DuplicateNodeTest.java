@@ -299,6 +299,7 @@ class DuplicateNodeTest {
           List.of(),
           ShardCatalog.createInitial(ShardMap.createUniform(1, true)),
           0,
+          0,
           false);
     }
 

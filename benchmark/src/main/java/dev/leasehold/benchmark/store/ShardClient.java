@@ -7,6 +7,7 @@ import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.shard.ShardRequest;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.transport.ClusterRouter;
+import dev.leasehold.transport.machine.Polling;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +20,10 @@ import java.util.stream.Collectors;
 /** Blocking administrative requests to the shards' leaders, which need no gateway. */
 final class ShardClient {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
+
+  /** A new leader makes no transfer for balance in its first 6 s. */
+  private static final Duration STABLE_DURATION = Duration.ofSeconds(8);
+
   private static final int OBJECTS_PER_IMPORT = (1 << 20) / SyntheticWorld.STATE_BYTES;
   private static final int IMPORT_CONCURRENCY = 4;
 
@@ -46,11 +51,27 @@ final class ShardClient {
 
   /** Returns the distinct addresses of the nodes that lead a shard. */
   List<String> listLeaderAddresses() {
+    return listLeadersByShard().stream().distinct().toList();
+  }
+
+  /**
+   * Waits until no shard has changed its leader for {@link #STABLE_DURATION}. The first node of a
+   * new cluster leads every shard, and passes them on one by one.
+   */
+  void waitForStableLeaders() {
+    while (shardMap.getShardCount() > 1) {
+      List<String> leaders = listLeadersByShard();
+      if (!Polling.waitUntil(STABLE_DURATION, () -> !listLeadersByShard().equals(leaders))) {
+        return;
+      }
+    }
+  }
+
+  private List<String> listLeadersByShard() {
     return CompletableFuture.supplyAsync(
             () ->
                 shardMap.getShardIds().stream()
                     .map(shardId -> Objects.toString(router.getLeaderAddress(shardId)))
-                    .distinct()
                     .toList(),
             router.getLoop())
         .join();

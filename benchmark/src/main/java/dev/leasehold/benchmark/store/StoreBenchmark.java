@@ -70,6 +70,7 @@ public final class StoreBenchmark {
 
   private StoreReport runPhases() {
     requireUnusedCluster();
+    shards.waitForStableLeaders();
     long initialRejectedCount = shards.sumStatuses(Status::rejectedRecordCount);
     long initialMessageCount = shards.sumStatuses(Status::sentMessageCount);
     String failure = null;

@@ -33,8 +33,10 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -77,6 +79,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
   private final Map<Integer, ReplicaSupervisor> supervisors;
 
   private final StallMeter stallMeter = StallMeter.startMeter();
+  private final ProcessorMonitor processors;
   private final LeaderStability leaderStability = new LeaderStability();
   private Reachability reachability = Reachability.NONE;
   private EventLoop.Cancellable electionCheck = () -> {};
@@ -132,7 +135,10 @@ public final class NodeCoordinator implements PeerTransport.Handler {
     membershipWriter =
         new MembershipWriter(config, directory, context, membership, admission, fatalErrorHandler);
     tracker = new PlacementTracker(directory.getShardMap().listGroupIds(), loop.getNanoTime());
-    reconciler = new ReplicaReconciler(config.name(), transport, tracker);
+    processors =
+        new ProcessorMonitor(new SpeedMeter(resources.getBlockingExecutor()), loop.getNanoTime());
+    processors.registerMeters(meterRegistry);
+    reconciler = new ReplicaReconciler(config.name(), transport, tracker, processors);
     groups = new LocalGroups(directory, context, tracker, metrics, servers, fatalErrorHandler);
     supervisors = groups.getSupervisors();
   }
@@ -185,6 +191,16 @@ public final class NodeCoordinator implements PeerTransport.Handler {
   public void addGroups(IntFunction<GroupHost> hostFactory) {
     groups.start(hostFactory);
     knowsItsReplicas = supervisors.values().stream().anyMatch(ReplicaSupervisor::isAssigned);
+  }
+
+  /**
+   * Lets the load of a shard count in the choice of its leader. Thread-safe.
+   *
+   * @param cpuClock returns the CPU time of the shard's sequencer, in nanoseconds
+   * @param isCongested returns whether the shard's leader makes backlog work yield
+   */
+  public void addSequencer(int shardId, LongSupplier cpuClock, BooleanSupplier isCongested) {
+    processors.addSequencer(shardId, cpuClock, isCongested);
   }
 
   public ShardHosts getShardHosts() {
@@ -269,6 +285,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
         transport.listRoundTrips(),
         groups.getAppliedCatalog(),
         stallMeter.getStallPermille(),
+        processors.getTaskNanos(),
         isCold);
   }
 
@@ -426,6 +443,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
     }
     Map<String, String> peerAddresses = membership.getPeerAddresses(transport::isConnected);
     diskSpace.startMeasurement();
+    processors.updateLoads(loop.getNanoTime());
     reachability = measureReachability();
     groups.adoptShardMap(directory.getShardMap());
     groups.followCatalog();

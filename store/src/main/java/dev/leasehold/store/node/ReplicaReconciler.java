@@ -54,6 +54,7 @@ final class ReplicaReconciler {
   private final PeerTransport transport;
   private final NettyEventLoop loop;
   private final PlacementTracker tracker;
+  private final ProcessorMonitor processors;
   private final Map<Integer, TransferAttempt> lastTransfers = new HashMap<>();
   private final Map<Integer, SlownessHistory> slownessHistories = new HashMap<>();
 
@@ -68,7 +69,12 @@ final class ReplicaReconciler {
 
   private record TransferAttempt(long term, long startNanos) {}
 
-  ReplicaReconciler(String nodeName, PeerTransport transport, PlacementTracker tracker) {
+  ReplicaReconciler(
+      String nodeName,
+      PeerTransport transport,
+      PlacementTracker tracker,
+      ProcessorMonitor processors) {
+    this.processors = processors;
     this.nodeName = nodeName;
     this.transport = transport;
     this.tracker = tracker;
@@ -122,7 +128,8 @@ final class ReplicaReconciler {
                         node.findReplica(groupId) != null
                             && status.configuration().voters().contains(node.getReplicaId()))
                 .toList(),
-            nodes);
+            nodes,
+            LeaderPolicy.Demand.measure(localNode, processors.getLoad(groupId)));
     replica.getLeadership().setCandidateRanking(policy.rankNodes());
     if (status.isLeader()) {
       rebalanceGroup(replica.getLeadership(), localNode, status, policy);

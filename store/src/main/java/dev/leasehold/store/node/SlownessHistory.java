@@ -4,8 +4,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Tells whether a leader's slowness comes from its node or from its role. A leader's own load can
- * cause packet loss and steal time, and an idle follower then always looks better. If the successor
- * of a slow leader shows such a symptom at once, another transfer would not help either.
+ * cause packet loss and slow its processors, and an idle follower then always looks better. If the
+ * successor of a slow leader shows such a symptom at once, another transfer would not help either.
  */
 final class SlownessHistory {
   /** How long the symptom must be absent before it counts against the node again. */

@@ -29,6 +29,7 @@ public sealed interface PeerMessage {
    * @param directoryId see {@link ReplicaId}; final once {@code hasJoined} is true
    * @param catalog the one that the sender has saved, to which its {@code replicas} belong
    * @param stallPermille the share of recent time in which the sender waited for a processor
+   * @param taskNanos the CPU time of a fixed task on the sender, or 0 if that is unknown
    * @param isCold whether the sender is under load, and has yet to compile the leader's code
    */
   @Tag(0)
@@ -52,6 +53,7 @@ public sealed interface PeerMessage {
       List<RoundTrip> roundTrips,
       ShardCatalog catalog,
       int stallPermille,
+      int taskNanos,
       boolean isCold)
       implements PeerMessage {
     /** Creates a status of a node's first incarnation that says nothing about the disk. */
@@ -86,6 +88,7 @@ public sealed interface PeerMessage {
           0,
           List.of(),
           ShardCatalog.createInitial(shardMap),
+          0,
           0,
           false);
     }

@@ -74,7 +74,8 @@ class FailedLinksTest {
     List<NodeStatus> successors =
         nodes.stream().filter(node -> !node.name().equals(leaderStatus.name())).toList();
     LeaderPolicy.Transfer transfer =
-        new LeaderPolicy(groupId, nodes, nodes).chooseTransfer(leaderStatus, successors);
+        new LeaderPolicy(groupId, nodes, nodes, LeaderPolicy.Demand.NONE)
+            .chooseTransfer(leaderStatus, successors);
     if (transfer != null) {
       leaders.put(groupId, STORE_NAMES.indexOf(transfer.successorName()));
     }

@@ -39,6 +39,7 @@ class IncarnationsTest {
             List.of(),
             ShardCatalog.createInitial(ShardMap.createUniform(1, true)),
             0,
+            0,
             false),
         nowNanos);
     incarnations.claimName(

@@ -54,7 +54,7 @@ class LeaderPolicyTest {
   }
 
   private static LeaderPolicy createPolicy(List<NodeStatus> nodes) {
-    return new LeaderPolicy(0, nodes, nodes);
+    return new LeaderPolicy(0, nodes, nodes, LeaderPolicy.Demand.NONE);
   }
 
   /** Each argument has the round trips, in ms, that one node measures to a, b and c. a leads. */
@@ -110,7 +110,7 @@ class LeaderPolicyTest {
     "0 600 600, 0 3 3, 800, LATENCY",
     "0 1 1, 0 3 3, 800, THROTTLING",
     "0 1 1, 0 3 3, 500, PACKET_LOSS",
-    "0 1 1, 0 0 0, 500, STEAL_TIME",
+    "0 1 1, 0 0 0, 500, SLOW_PROCESSOR",
     "0 1 1, 0 0 0, 100,"
   })
   void namesTheSymptomThatLoadIsLeastLikelyToCause(
@@ -218,6 +218,7 @@ class LeaderPolicyTest {
         roundTrips,
         ShardCatalog.createInitial(ShardMap.createUniform(1, true)),
         stallPermille,
+        0,
         /* isCold= */ name.endsWith("cold"));
   }
 
@@ -226,14 +227,12 @@ class LeaderPolicyTest {
     NodeStatus leader = createNode("a", countPings(8, 0, 2), 1, 0);
     NodeStatus controlReplica = createNode("b", countPings(8, 200, 2), 1, 0);
     assertThat(
-            new LeaderPolicy(0, List.of(leader, controlReplica), List.of(leader, controlReplica))
+            createPolicy(List.of(leader, controlReplica))
                 .chooseTransfer(leader, List.of(controlReplica)))
         .isNull();
 
     NodeStatus cutOff = createNode("c", countPings(2, 200, 2), 1, 0);
-    assertThat(
-            new LeaderPolicy(0, List.of(cutOff, leader), List.of(cutOff, leader))
-                .chooseTransfer(cutOff, List.of(leader)))
+    assertThat(createPolicy(List.of(cutOff, leader)).chooseTransfer(cutOff, List.of(leader)))
         .isEqualTo(new LeaderPolicy.Transfer("a", LeaderPolicy.Reason.WORKERS));
   }
 
@@ -241,9 +240,7 @@ class LeaderPolicyTest {
   void movesShardFromLeaderThatGatewaysDoNotReach() {
     NodeStatus leader = createNode("a", countPings(30, 0, 0), 1, 0);
     NodeStatus peer = createNode("b", countPings(30, 0, 2), 1, 0);
-    assertThat(
-            new LeaderPolicy(0, List.of(leader, peer), List.of(leader, peer))
-                .chooseTransfer(leader, List.of(peer)))
+    assertThat(createPolicy(List.of(leader, peer)).chooseTransfer(leader, List.of(peer)))
         .isEqualTo(new LeaderPolicy.Transfer("b", LeaderPolicy.Reason.WORKERS));
   }
 
@@ -356,7 +353,8 @@ class LeaderPolicyTest {
       for (int id : groupIds) {
         List<NodeStatus> nodes = placement.getReplicaNames(id).stream().map(getStatus).toList();
         LeaderPolicy.Transfer transfer =
-            new LeaderPolicy(id, nodes, names.stream().map(getStatus).toList())
+            new LeaderPolicy(
+                    id, nodes, names.stream().map(getStatus).toList(), LeaderPolicy.Demand.NONE)
                 .chooseTransfer(getStatus.apply(leaders.get(id)), nodes);
         if (transfer != null) {
           leaders.set(id, transfer.successorName());

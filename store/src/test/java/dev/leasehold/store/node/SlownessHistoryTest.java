@@ -16,12 +16,12 @@ final class SlownessHistoryTest {
   @CsvSource({
     "true, PACKET_LOSS, 4, true",
     "true, PACKET_LOSS, 15, false",
-    "true, STEAL_TIME, 40, true",
-    "true, STEAL_TIME, 90, false",
+    "true, SLOW_PROCESSOR, 40, true",
+    "true, SLOW_PROCESSOR, 90, false",
     "true, THROTTLING, 1, false",
     "true, LATENCY, 1, false",
     "false, PACKET_LOSS, 4, false",
-    "false, STEAL_TIME, 40, false"
+    "false, SLOW_PROCESSOR, 40, false"
   })
   void onlySymptomThatFollowsLeadershipAtOnceIsCausedByLoad(
       boolean hasPeerResigned, Symptom symptom, int seconds, boolean isExpected) {

@@ -49,6 +49,7 @@ class SupersededPeerTest {
               List.of(),
               ShardCatalog.createInitial(ShardMap.createUniform(1, true)),
               0,
+              0,
               false);
     }
 
