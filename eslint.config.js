@@ -33,7 +33,7 @@ export default [
       "clients/*/test/**",
       "tests/system/src/test/js/**",
       "tests/*/*.js",
-      "benchmark/colyseus/*.js",
+      "benchmark/{clients,colyseus}/*.js",
       "benchmark/peers/{restate,workerd}/**",
     ],
     languageOptions: { globals: { ...globals.node, ...globals.browser } },

@@ -1,49 +1,118 @@
 package dev.leasehold.benchmark.feature;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.leasehold.benchmark.access.BulkImport;
 import dev.leasehold.benchmark.access.TargetCluster;
-import dev.leasehold.client.LeaseholdClient;
+import dev.leasehold.benchmark.feature.client.FeatureClient;
+import dev.leasehold.benchmark.feature.client.Transport;
+import dev.leasehold.transport.machine.Polling;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** The objects and connections of one measurement: one feature, size and transport. */
-final class Fixture implements AutoCloseable {
+/** The objects of one feature at one size. The transports use them one after the other. */
+final class Fixture {
   private static final int FILL_BATCH_SIZE = 1000;
   private static final long POLL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final Duration PLAYER_PAUSE = Duration.ofMillis(20);
 
+  final TargetCluster cluster;
+  final FeatureWorld world;
+  final RandomGenerator random;
   final String id;
   final int size;
 
-  private final TargetCluster cluster;
-  private final LeaseholdClient webSocketClient;
-  private final Transport transport;
-  private @Nullable SubscriberGroup subscribers;
+  private final String key;
+  private @Nullable Transport transport;
+  private @Nullable FeatureClient client;
+  private @Nullable IntConsumer transportOperation;
+  private Runnable finalAction = () -> {};
+  private long untimedNanos;
 
-  Fixture(
-      TargetCluster cluster,
-      LeaseholdClient webSocketClient,
-      Transport transport,
-      String id,
-      int size) {
+  Fixture(TargetCluster cluster, FeatureWorld world, RandomGenerator random, String key, int size) {
     this.cluster = cluster;
-    this.webSocketClient = webSocketClient;
-    this.transport = transport;
-    this.id = id;
+    this.world = world;
+    this.random = random;
+    this.key = key;
     this.size = size;
+    id = "probe/" + key;
+  }
+
+  void beginTransport(Transport newTransport, FeatureClient newClient) {
+    transport = newTransport;
+    client = newClient;
+  }
+
+  /** Runs the action of {@link #runAfterTransport}, and ends the client's watch or subscription. */
+  void endTransport() {
+    Runnable action = finalAction;
+    finalAction = () -> {};
+    transportOperation = null;
+    try {
+      action.run();
+    } finally {
+      getClient().stopObserving();
+    }
+  }
+
+  /** Sets a check or cleanup that follows the current transport's operations. */
+  void runAfterTransport(Runnable action) {
+    finalAction = action;
+  }
+
+  /** Returns an operation that runs {@code setup} with the first index of each transport. */
+  IntConsumer prepareEachTransport(IntFunction<IntConsumer> setup) {
+    return index -> {
+      if (transportOperation == null) {
+        transportOperation = setup.apply(index);
+      }
+      transportOperation.accept(index);
+    };
+  }
+
+  Transport getTransport() {
+    return requireNonNull(transport);
+  }
+
+  FeatureClient getClient() {
+    return requireNonNull(client);
+  }
+
+  /** Returns a clock that stops during {@link #runUntimed} and the client's overhead. */
+  long getTimedNanos() {
+    return System.nanoTime() - untimedNanos - getClient().getOverheadNanos();
+  }
+
+  void runUntimed(Runnable action) {
+    long startNanos = getTimedNanos();
+    action.run();
+    untimedNanos += getTimedNanos() - startNanos;
+  }
+
+  /** Keeps the rate of changes at that of one player, because views merge faster ones. */
+  void pauseLikePlayer() {
+    runUntimed(() -> Polling.sleepFor(PLAYER_PAUSE));
+  }
+
+  String formatId(String type) {
+    return type + "/" + key;
   }
 
   String formatPeerId(int index) {
     return id + "-" + index;
   }
 
-  JsonNode call(String objectId, String method, Map<String, ?> arguments) {
-    return transport == Transport.HTTP
+  /** Uses HTTP with retries before the first transport has begun. */
+  JsonNode call(String objectId, String method, Object arguments) {
+    return client == null
         ? cluster.getApi().call(objectId, method, arguments)
-        : webSocketClient.call(objectId, method, arguments).result();
+        : client.call(new FeatureClient.Request(objectId, method, arguments, false));
   }
 
   /** Calls the fixture's main object and requires the result {@code expected}. */
@@ -57,14 +126,32 @@ final class Fixture implements AutoCloseable {
     }
   }
 
-  /** Queries the main object, without pauses, until its count has reached {@code expected}. */
+  void requireEqual(JsonNode expected, JsonNode actual) {
+    runUntimed(
+        () -> {
+          if (!expected.equals(actual)) {
+            throw new IllegalStateException(
+                "result is %.200s, expected %.200s".formatted(actual, expected));
+          }
+        });
+  }
+
   void waitForCount(long expected) {
+    waitForResult(expected, "getCount", Map.of());
+  }
+
+  void waitForResult(long expected, String query, Map<String, ?> arguments) {
+    waitForValue(expected, () -> call(id, query, arguments).longValue());
+  }
+
+  /** Reads {@code source}, without pauses, until it has reached {@code expected}. */
+  void waitForValue(long expected, LongSupplier source) {
     long deadlineNanos = System.nanoTime() + POLL_TIMEOUT_NANOS;
-    long count;
+    long value;
     do {
-      count = call(id, "getCount", Map.of()).longValue();
-    } while (count < expected && System.nanoTime() - deadlineNanos < 0);
-    requireEqual(expected, count);
+      value = source.getAsLong();
+    } while (value < expected && System.nanoTime() - deadlineNanos < 0);
+    requireEqual(expected, value);
   }
 
   /** Adds {@code entryCount} entries to the main object through {@code method}, in batches. */
@@ -81,37 +168,19 @@ final class Fixture implements AutoCloseable {
    * Imports a holder and its items, whose IDs are the holder's followed by "-0", "-1" and so on.
    */
   void importItems(String holder, int itemCount, String itemState) {
-    BulkImport.importChunks(
-        cluster,
-        1,
-        _ -> {
-          var lines = new StringBuilder("{\"id\":\"" + holder + "\",\"state\":{}}\n");
-          for (int index = 0; index < itemCount; index++) {
-            lines.append(
-                "{\"id\":\""
+    world.importLines(
+        itemCount + 1,
+        index ->
+            index == 0
+                ? "{\"id\":\"" + holder + "\",\"state\":{}}"
+                : "{\"id\":\""
                     + holder
                     + "-"
-                    + index
+                    + (index - 1)
                     + "\",\"holder\":\""
                     + holder
                     + "\",\"state\":"
                     + itemState
-                    + "}\n");
-          }
-          return lines.toString().getBytes(UTF_8);
-        });
-  }
-
-  SubscriberGroup addSubscribers() {
-    subscribers = new SubscriberGroup(cluster.getApi(), id, size);
-    subscribers.subscribeAll(transport);
-    return subscribers;
-  }
-
-  @Override
-  public void close() {
-    if (subscribers != null) {
-      subscribers.close();
-    }
+                    + "}");
   }
 }

@@ -5,6 +5,8 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.leasehold.admin.client.AdminClient;
 import dev.leasehold.admin.client.HttpClients;
 import dev.leasehold.benchmark.access.ClusterApi;
+import dev.leasehold.benchmark.access.TargetCluster;
+import dev.leasehold.benchmark.feature.client.Transport;
 import dev.leasehold.benchmark.load.Parallel;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -40,14 +42,16 @@ final class SubscriberGroup implements AutoCloseable {
           .toList();
 
   private final ClusterApi api;
+  private final List<URI> urls;
   private final String objectId;
   private final int subscriberCount;
 
   /** Gets a permit for each confirmed subscription and each event that arrives in order. */
   private final Semaphore deliveries = new Semaphore(0);
 
-  SubscriberGroup(ClusterApi api, String objectId, int subscriberCount) {
-    this.api = api;
+  SubscriberGroup(TargetCluster cluster, String objectId, int subscriberCount) {
+    api = cluster.getApi();
+    urls = cluster.getGatewayUrls();
     this.objectId = objectId;
     this.subscriberCount = subscriberCount;
   }
@@ -60,8 +64,7 @@ final class SubscriberGroup implements AutoCloseable {
         CONNECT_CONCURRENCY,
         index ->
             subscriber.accept(
-                httpClients.get(index % httpClients.size()),
-                api.getUrls().get(index % api.getUrls().size())));
+                httpClients.get(index % httpClients.size()), urls.get(index % urls.size())));
     waitForDelivery();
   }
 

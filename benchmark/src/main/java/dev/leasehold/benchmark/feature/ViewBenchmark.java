@@ -40,6 +40,7 @@ public final class ViewBenchmark {
   /** {@code duration} applies to each measurement. */
   public record Options(int memberCount, int concurrency, int repetitionCount, Duration duration) {}
 
+  private final TargetCluster cluster;
   private final ClusterApi api;
   private final ClusterSampler sampler;
   private final Options options;
@@ -49,6 +50,7 @@ public final class ViewBenchmark {
   private final SplittableRandom seedSource = new SplittableRandom(1);
 
   public ViewBenchmark(TargetCluster cluster, Options options, Consumer<String> progress) {
+    this.cluster = cluster;
     this.options = options;
     this.progress = progress;
     api = cluster.getApi();
@@ -111,7 +113,7 @@ public final class ViewBenchmark {
     /** Returns the calls per second. An update's latency is that of the oldest change in it. */
     double measureWatched(String view, int watcherCount, int concurrency, Duration pause) {
       String name = "%s %d x %d".formatted(view, memberCount, watcherCount);
-      try (WatcherGroup watchers = new WatcherGroup(api, id, view, watcherCount)) {
+      try (WatcherGroup watchers = new WatcherGroup(cluster, id, view, watcherCount)) {
         double rate = measureCalls("calls, " + name, concurrency, pause);
         CallResult expected =
             client.call(id, view, null, CallOptions.DEFAULTS.withCaller("player/0"));

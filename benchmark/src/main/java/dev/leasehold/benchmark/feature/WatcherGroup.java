@@ -3,9 +3,8 @@ package dev.leasehold.benchmark.feature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.NullNode;
-import com.oracle.truffle.js.builtins.json.JSON;
 import dev.leasehold.admin.client.HttpClients;
-import dev.leasehold.benchmark.access.ClusterApi;
+import dev.leasehold.benchmark.access.TargetCluster;
 import dev.leasehold.benchmark.load.Parallel;
 import dev.leasehold.client.JsonPatch;
 import dev.leasehold.transport.machine.Polling;
@@ -38,6 +37,8 @@ final class WatcherGroup implements AutoCloseable {
   private static final int CONNECT_CONCURRENCY = 32;
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  private static final Duration POLL_INTERVAL = Duration.ofNanos(100_000);
+
   /** One message of one watcher. */
   record Arrival(long previousVersion, long timeNanos, String text) {}
 
@@ -53,13 +54,14 @@ final class WatcherGroup implements AutoCloseable {
   private final Map<String, String> texts = new ConcurrentHashMap<>();
 
   /** Returns once each watcher has its first value. */
-  WatcherGroup(ClusterApi api, String objectId, String view, int watcherCount) {
+  WatcherGroup(TargetCluster cluster, String objectId, String view, int watcherCount) {
+    List<URI> urls = cluster.getGatewayUrls();
     watchers = Stream.generate(Watcher::new).limit(watcherCount).toList();
     Parallel.forEachIndex(
         watcherCount,
         CONNECT_CONCURRENCY,
         index -> {
-          URI url = api.getUrls().get(index % api.getUrls().size());
+          URI url = urls.get(index % urls.size());
           JsonNode request =
               JSON.createObjectNode()
                   .put("id", 1)
@@ -70,7 +72,7 @@ final class WatcherGroup implements AutoCloseable {
           httpClients
               .get(index % httpClients.size())
               .newWebSocketBuilder()
-              .header("Authorization", "Bearer " + api.getToken())
+              .header("Authorization", "Bearer " + cluster.getApi().getToken())
               .buildAsync(URI.create("ws://" + url.getAuthority() + "/v1/ws"), watchers.get(index))
               .thenCompose(socket -> socket.sendText(request.toString(), true))
               .join();
@@ -86,7 +88,7 @@ final class WatcherGroup implements AutoCloseable {
           throw new IllegalStateException(
               "A watcher is at version %d, not %d".formatted(watcher.version, version));
         }
-        Polling.sleepFor(Duration.ofMillis(1));
+        Polling.sleepFor(POLL_INTERVAL);
       }
     }
   }

@@ -5,6 +5,10 @@ function listPeers(ctx, count) {
   return Array.from({ length: count }, (_, index) => `${ctx.id}-${index}`);
 }
 
+function formatRankKey(index) {
+  return String(index).padStart(7, "0");
+}
+
 export default defineObject({
   init: () => ({ count: 0 }),
 
@@ -18,6 +22,17 @@ export default defineObject({
       for (let index = from; index < to; index++) state.map.set(`k${index}`, { text, count: 0 });
     },
     updateMap: ({ state }) => (state.map.get("k0").count += 1),
+
+    fillRanking({ state }, { from, to }) {
+      state.ranking ??= new SortedMap();
+      for (let index = from; index < to; index++) state.ranking.set(`${formatRankKey(index)}b`, index);
+    },
+    updateRank({ state }, { index }) {
+      state.ranking.delete(state.insertedKey ?? "");
+      state.insertedKey = `${formatRankKey(index)}a`;
+      state.ranking.set(state.insertedKey, index);
+      return state.ranking.getRank(`${formatRankKey(index)}b`);
+    },
 
     fillObject({ state }, { from, to }) {
       state.fields ??= {};
@@ -55,8 +70,8 @@ export default defineObject({
       ctx.setTimer("now", 0, "increment");
     },
 
-    callChain: async (ctx, { depth }) =>
-      depth === 0 ? 0 : 1 + (await ctx.call(`probe/${depth}`, "callChain", { depth: depth - 1 })),
+    callChain: async (ctx, { depth, prefix }) =>
+      depth === 0 ? 0 : 1 + (await ctx.call(`${prefix}-${depth}`, "callChain", { depth: depth - 1, prefix })),
 
     async callPeers(ctx, { size }) {
       const counts = await Promise.all(listPeers(ctx, size).map((id) => ctx.call(id, "increment")));
@@ -70,8 +85,20 @@ export default defineObject({
       ctx.send(ctx.caller, "increment");
     },
 
-    emitEvent(ctx) {
-      ctx.emit("counted", { count: (ctx.state.count += 1) });
+    emitEvents(ctx, { size }) {
+      for (let index = 0; index < size; index++) ctx.emit("counted", { count: (ctx.state.count += 1) });
+    },
+
+    async transactWithPeers(ctx, { size }) {
+      const { result } = await ctx.exchange(() => ({
+        calls: listPeers(ctx, size).map((object) => ({ object, method: "increment" })),
+        commit: (counts) => counts.reduce((sum, count) => sum + count),
+      }));
+      return result;
+    },
+
+    mintCoins(ctx, { from, to }) {
+      for (let index = from; index < to; index++) ctx.balances.mint("coin", index + 1);
     },
 
     async moveItems(ctx, { items, from, to }) {
@@ -105,7 +132,15 @@ export default defineObject({
     findCursor: (ctx, { limit }) => ctx.inventory.listPage({ limit }).cursor,
     listItems: (ctx, { cursor }) => ctx.inventory.listPage({ type: "probe", cursor, limit: 4 }).items.length,
 
-    queryChain: async (ctx, { depth }) =>
-      depth === 0 ? 0 : 1 + (await ctx.call(`probe/${depth}`, "queryChain", { depth: depth - 1 })),
+    queryChain: async (ctx, { depth, prefix }) =>
+      depth === 0 ? 0 : 1 + (await ctx.call(`${prefix}-${depth}`, "queryChain", { depth: depth - 1, prefix })),
+
+    find: (ctx, { type, options: { index, ...options } }) => ctx.find(type, index, options),
+
+    async countReceivers(ctx, { type, from, to, count }) {
+      const ids = Array.from({ length: to - from }, (_, index) => `${type}/${from + index}`);
+      const counts = await Promise.all(ids.map((id) => ctx.call(id, "getCount", { tag: ctx.id })));
+      return counts.filter((received) => received === count).length;
+    },
   },
 });
