@@ -40,6 +40,8 @@ final class AdmissionLimit {
   /** Counts the calls that arrived while their function was limited. */
   private final SequentialCallers callers = new SequentialCallers();
 
+  private final RefusedCalls refusedCalls = new RefusedCalls();
+
   private CongestionWindow window = new CongestionWindow(0);
 
   /** The sum of the call counts of {@link #limited}. */
@@ -84,7 +86,8 @@ final class AdmissionLimit {
     if (queues.hasQueue(shardId, load.typeRoots, nowNanos)) {
       window.recordQueue(nowNanos);
     }
-    int windowSize = window.getSize(callers.recordArrival(call.identity.key().caller()), nowNanos);
+    CongestionWindow.Arrival arrival = classifyArrival(call, nowNanos);
+    int windowSize = window.getSize(arrival, nowNanos);
     if (limitedCallCount < windowSize) {
       return true;
     }
@@ -94,8 +97,18 @@ final class AdmissionLimit {
       return true;
     }
     limited.put(load, nowNanos);
+    refusedCalls.addCall(call, nowNanos);
     window.recordRefusal();
     return false;
+  }
+
+  private CongestionWindow.Arrival classifyArrival(ForwardedCall call, long nowNanos) {
+    if (callers.recordArrival(call.identity.key().caller())) {
+      return CongestionWindow.Arrival.SEQUENTIAL;
+    }
+    return refusedCalls.isRetry(call, nowNanos)
+        ? CongestionWindow.Arrival.RETRY
+        : CongestionWindow.Arrival.NEW;
   }
 
   void addCall(ForwardedCall call) {
@@ -129,6 +142,9 @@ final class AdmissionLimit {
       if (hasQueue) {
         window.recordQueue(nowNanos);
       }
+      if (isRefusal) {
+        refusedCalls.addCall(call, nowNanos);
+      }
       window.recordAnswer(load, latencyNanos, isRefusal, nowNanos);
     }
   }
@@ -154,6 +170,7 @@ final class AdmissionLimit {
     limitedCallCount = limited.keySet().stream().mapToInt(FunctionLoad::getCallCount).sum();
     if (limited.isEmpty()) {
       callers.forgetOverlaps();
+      refusedCalls.clear();
     }
   }
 }

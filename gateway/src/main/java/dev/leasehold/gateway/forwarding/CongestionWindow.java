@@ -12,10 +12,22 @@ import dev.leasehold.gateway.forwarding.DelaySampler.Sample;
  * See journal/decisions/execution/flow-control.md.
  */
 final class CongestionWindow {
+  /** Selects the part of the window that a call may use. */
+  enum Arrival {
+    NEW,
+    /** From one of the {@link SequentialCallers}. */
+    SEQUENTIAL,
+    /**
+     * Of one of the {@link RefusedCalls}. It gets only the capacity that new calls leave. Otherwise
+     * retries would displace new calls, whose retries would prolong the overload.
+     */
+    RETRY
+  }
+
   private static final long TARGET_DELAY_NANOS = 200_000_000;
 
-  /** For the calls of {@link SequentialCallers}. */
   private static final double SEQUENTIAL_DELAY_SECONDS = 1.5;
+  private static final double RETRY_DELAY_SECONDS = 0.1;
 
   /** Half of a call's default timeout. */
   private static final double UNREPORTED_DELAY_SECONDS = 5;
@@ -46,11 +58,18 @@ final class CongestionWindow {
     reportExpiryNanos = nowNanos;
   }
 
-  int getSize(boolean isSequential, long nowNanos) {
+  int getSize(Arrival arrival, long nowNanos) {
     if (nowNanos - reportExpiryNanos >= 0) {
       return (int) Math.max(size, (usualSeconds + UNREPORTED_DELAY_SECONDS) * repliesPerSecond);
     }
-    return (int) Math.max(size, isSequential ? SEQUENTIAL_DELAY_SECONDS * repliesPerSecond : 0);
+    return (int)
+        switch (arrival) {
+          case NEW -> size;
+          case SEQUENTIAL -> Math.max(size, SEQUENTIAL_DELAY_SECONDS * repliesPerSecond);
+          case RETRY ->
+              Math.clamp(
+                  (usualSeconds + RETRY_DELAY_SECONDS) * repliesPerSecond, MIN_SIZE / 2.0, size);
+        };
   }
 
   /** Adds the share of a function that has become overloaded. */

@@ -219,15 +219,51 @@ class AdmissionLimitTest {
     assertThat(players.getMeanLatencyMillis()).isLessThan(50);
   }
 
+  /** The clients of the overload resend for 2 s beyond its end, and the later ones back off. */
+  @ParameterizedTest
+  @CsvSource({"3, 5000", "10, 5000", "3, 400", "10, 400"})
+  void latencyIsNormalThreeSecondsAfterAnOverloadWithRetries(int loadFactor, long maxQueueMillis) {
+    callerCount = 2000;
+    maxQueueNanos = maxQueueMillis * MILLI;
+    runPlayers(0.5, 3);
+    players.retryPolicy = RetryPolicy.RESEND_TWICE;
+    runPlayers(loadFactor, 12);
+    assertThat(players.successCount).isGreaterThan(12 * CAPACITY * 9 / 10);
+    players.retryPolicy = RetryPolicy.BACK_OFF;
+    runPlayers(0.5, 3);
+
+    Source later = new Source("echo", () -> random.nextInt(OBJECT_COUNT));
+    later.callsPerSecond = CAPACITY / 2.0;
+    runSources(5, later);
+    assertThat(later.failureCount).isZero();
+    assertThat(later.maxLatencyNanos).isLessThan(3 * baseLatencyNanos);
+  }
+
+  @Test
+  void retryIsAdmittedDuringAContinuingOverload() {
+    runPlayers(0.5, 3);
+    runPlayers(1.5, 10);
+    Source retrying = new Source("echo", () -> random.nextInt(OBJECT_COUNT));
+    retrying.retryPolicy = RetryPolicy.BACK_OFF;
+    retrying.callsPerSecond = 20;
+    runSources(5, players, retrying);
+    runPlayers(1.5, 30);
+    assertThat(retrying.failureCount).isPositive();
+    assertThat(retrying.successCount).isEqualTo(retrying.commandCount);
+  }
+
+  /** Follows the client libraries. */
+  private long drawBackoffNanos(int refusalCount) {
+    long maxNanos = refusalCount == 0 ? 0 : Math.min(2000, 25 << Math.min(refusalCount, 7)) * MILLI;
+    return random.nextLong(maxNanos / 2, maxNanos + 1);
+  }
+
   /**
    * Sends the command that is due at {@code dueNanos}, with the backoff of the client libraries.
    */
   private void sendInSequence(int player, long dueNanos, int refusalCount) {
-    long backoffNanos =
-        refusalCount == 0 ? 0 : Math.min(2000, 25 << Math.min(refusalCount, 7)) * MILLI;
     loop.schedule(
-        Math.max(
-            dueNanos - loop.getNanoTime(), random.nextLong(backoffNanos / 2, backoffNanos + 1)),
+        Math.max(dueNanos - loop.getNanoTime(), drawBackoffNanos(refusalCount)),
         () ->
             forwarder.submitCall(
                 createCall(player, "echo", player),
@@ -308,6 +344,13 @@ class AdmissionLimitTest {
     forwarder.onMessage(0, new GatewayMessage.QueueReport(List.of(function), false));
   }
 
+  /** What a client does after a refusal. */
+  private enum RetryPolicy {
+    NONE,
+    RESEND_TWICE,
+    BACK_OFF
+  }
+
   /** Open-loop clients that resend an unanswered call every second. */
   private final class Source {
     private final String method;
@@ -316,6 +359,9 @@ class AdmissionLimitTest {
     int successCount;
     int failureCount;
     long latencySumNanos;
+    long maxLatencyNanos;
+    int commandCount;
+    RetryPolicy retryPolicy = RetryPolicy.NONE;
 
     Source(String method, IntSupplier keys) {
       this.method = method;
@@ -332,6 +378,7 @@ class AdmissionLimitTest {
         loop.schedule(
             delayNanos,
             () -> {
+              commandCount++;
               new Command().sendAttempt();
               scheduleArrival(endNanos);
             });
@@ -341,12 +388,17 @@ class AdmissionLimitTest {
     private final class Command {
       private final long startNanos = loop.getNanoTime();
       private final Call call = createCall(keys.getAsInt(), method);
+      private final RetryPolicy policy = retryPolicy;
       private boolean isAnswered;
+      private int attemptCount;
 
       void sendAttempt() {
-        if (!isAnswered) {
+        if (!isAnswered && (policy != RetryPolicy.RESEND_TWICE || attemptCount < 3)) {
+          attemptCount++;
           forwarder.submitCall(call, this::recordReply);
-          loop.schedule(1000 * MILLI, this::sendAttempt);
+          if (policy != RetryPolicy.BACK_OFF) {
+            loop.schedule(1000 * MILLI, this::sendAttempt);
+          }
         }
       }
 
@@ -354,12 +406,16 @@ class AdmissionLimitTest {
         if (isAnswered) {
           return;
         }
-        isAnswered = true;
+        isAnswered = reply instanceof ObjectReply.Success || policy == RetryPolicy.NONE;
         if (reply instanceof ObjectReply.Success) {
           successCount++;
           latencySumNanos += loop.getNanoTime() - startNanos;
+          maxLatencyNanos = Math.max(maxLatencyNanos, loop.getNanoTime() - startNanos);
         } else {
           failureCount++;
+          if (policy == RetryPolicy.BACK_OFF) {
+            loop.schedule(drawBackoffNanos(attemptCount), this::sendAttempt);
+          }
         }
       }
     }
