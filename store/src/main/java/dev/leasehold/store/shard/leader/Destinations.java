@@ -29,6 +29,9 @@ final class Destinations implements Successors {
   /** Objects that go to one executor together share a command and a request for logs. */
   private static final int MAX_BATCH_SIZE = 64;
 
+  /** A batch may always add this fraction to an executor's objects, which keeps them even. */
+  private static final int BATCH_SHARE_DIVISOR = 256;
+
   private static final long HEAVY_LOG_BYTES = 256 << 10;
   private static final int HEAVY_INPUT_COUNT = 64;
 
@@ -306,7 +309,8 @@ final class Destinations implements Successors {
     private @Nullable WorkerSession continueBatch() {
       if (batchSession == null || remainingCount <= 0 || !canTakeObject(batchSession)) {
         batchSession = findBestSession(this::rankByCount);
-        remainingCount = batchSize;
+        long objectCount = batchSession == null ? 0 : batchSession.getObjectCount();
+        remainingCount = Math.clamp(objectCount / BATCH_SHARE_DIVISOR, batchSize, MAX_BATCH_SIZE);
       }
       return batchSession;
     }
