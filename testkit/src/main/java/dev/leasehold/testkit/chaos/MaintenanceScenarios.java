@@ -69,13 +69,7 @@ final class MaintenanceScenarios {
     String addedStore = run.nodes.addNode(NodeRole.STORE).name();
     Map<String, String> zones =
         Map.of("store-1", "a", "store-2", "a", "store-3", "b", addedStore, "c");
-    run.nodes
-        .getCommandLines()
-        .setExtraArguments(
-            node ->
-                zones.containsKey(node.name())
-                    ? List.of("--zone=" + zones.get(node.name()))
-                    : List.of());
+    setZones(run, zones);
     for (LocalNode store : run.nodes.getStores()) {
       restartNode(run, store.name());
     }
@@ -100,6 +94,17 @@ final class MaintenanceScenarios {
     requireNoFailedAttempt(run.finishAndCheck());
   }
 
+  /** Takes effect at the next start of each node that {@code zones} names. */
+  static void setZones(ScenarioRun run, Map<String, String> zones) {
+    run.nodes
+        .getCommandLines()
+        .setExtraArguments(
+            node ->
+                zones.containsKey(node.name())
+                    ? List.of("--zone=" + zones.get(node.name()))
+                    : List.of());
+  }
+
   static void addWorker(ScenarioRun run) throws Exception {
     LoadOptions options = run.createCreatureOptions(run.fullSize ? 15_000 : 600);
     CheckedLoad load = run.startLoad(options.withoutShortTimeouts());
@@ -120,7 +125,7 @@ final class MaintenanceScenarios {
     run.finishAndCheck();
   }
 
-  private static void restartNode(ScenarioRun run, String name) throws Exception {
+  static void restartNode(ScenarioRun run, String name) throws Exception {
     run.runFault(
         "restart",
         name,

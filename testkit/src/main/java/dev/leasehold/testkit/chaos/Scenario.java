@@ -31,6 +31,7 @@ public enum Scenario {
   COLD_START,
   LONG_STOP,
   ROLLING_RESTART,
+  ZONE_LOSS,
   RANDOM,
   /** Needs two gateways. */
   GATEWAY_FAILURE,
@@ -80,6 +81,7 @@ public enum Scenario {
         case HOT_SWAP -> MaintenanceScenarios.deployMigration(run);
         case SCALE_OUT -> MaintenanceScenarios.addWorker(run);
         case ZONES -> MaintenanceScenarios.assignZones(run);
+        case ZONE_LOSS -> ZoneLossScenario.killZone(run);
         case RESIZE -> new ResizeScenarios(run).resizeCluster();
         case RESIZE_FAULTS -> new ResizeScenarios(run).resizeUnderFaults();
         case GATEWAY_FAILURE -> CellScenarios.failGateway(run);
