@@ -37,3 +37,28 @@ test("the console pages through an index, and cancels a bulk send", async (conte
   await page.locator("#bulk-sends tr", { hasText: job }).getByText("cancelled").waitFor();
   assert.equal(await page.locator("#error").textContent(), "");
 });
+
+test("the console starts a bulk send only after a confirmation", async (context) => {
+  const browser = await launchBrowser();
+  context.after(() => browser.close());
+  const page = await browser.newPage({ viewport: { width: 1280, height: 800 } });
+  await page.goto(`${urls[0]}/console#token=${token}`);
+  await page.getByRole("link", { name: "Find" }).click();
+  await page.getByLabel("Receivers' type").fill("orc");
+  await page.getByLabel("Method").fill("ignore");
+  await page.getByLabel("Per second").fill("1");
+  await page.getByLabel("Arguments").fill("{");
+  await page.getByRole("button", { name: "Start" }).click();
+  await page.locator("#error", { hasText: "arguments must be JSON" }).waitFor();
+
+  await page.getByLabel("Arguments").fill("{}");
+  for (const answer of ["dismiss", "accept"]) {
+    page.once("dialog", (dialog) => dialog[answer]());
+    await page.getByRole("button", { name: "Start" }).click();
+  }
+  const cancelButtons = page.getByRole("button", { name: "Cancel" });
+  await cancelButtons.click();
+  await cancelButtons.waitFor({ state: "detached" });
+  await page.screenshot({ path: `${createOutputDirectory("screenshots")}/console-bulk-send.png` });
+  assert.equal(await page.locator("#error").textContent(), "");
+});

@@ -11,6 +11,7 @@ export function showFind(page) {
   const client = new LeaseholdClient({ urls: [location.origin], token: page.token });
   page.signal.addEventListener("abort", () => client.close());
   handleFindForm(page, client);
+  handleBulkSendForm(page, client);
   page.pollJson("/v1/admin/bulk-sends", 2000, ({ jobs }) =>
     renderTable(page.findElement("#bulk-sends"), jobs, {
       Job: (job) => createPageLink("object", job.job),
@@ -23,6 +24,25 @@ export function showFind(page) {
   page.findElement("#bulk-sends").addEventListener("click", ({ target }) => {
     if (target instanceof HTMLButtonElement) {
       client.call(target.value, "cancel").catch((error) => page.setError("cancellation", error));
+    }
+  });
+}
+
+/**
+ * @param {Page} page
+ * @param {LeaseholdClient} client
+ */
+function handleBulkSendForm(page, client) {
+  addSubmitListener(page.findElement("#start-bulk-send"), async (fields) => {
+    const [type, method] = [fields.type.trim(), fields.method.trim()];
+    try {
+      const args = parseJsonField("arguments", fields.args, '{"text": "hello"}');
+      const ratePerSecond = fields.ratePerSecond === "" ? undefined : Number(fields.ratePerSecond);
+      if (!confirm(`Run ${method} on every object of the type ${type}?`)) return;
+      await client.sendToType(type, method, args, { ratePerSecond });
+      page.setError("bulk send", undefined);
+    } catch (error) {
+      page.setError("bulk send", error);
     }
   });
 }
@@ -51,7 +71,7 @@ function handleFindForm(page, client) {
     nextButton.hidden = true;
     updateChildren(page.findElement("#found-objects"), []);
     try {
-      const [prefix, from, to] = ["prefix", "from", "to"].map((name) => parseBound(name, fields[name]));
+      const [prefix, from, to] = ["prefix", "from", "to"].map((name) => parseJsonField(name, fields[name], '[7, 10] or "ann"'));
       const options = { prefix, from, to, reverse: "reverse" in fields, cursor, timeoutMs: 10_000 };
       const result = await client.find(fields.type.trim(), fields.index.trim(), options);
       if (requestNumber !== requestCount) return;
@@ -73,11 +93,12 @@ function handleFindForm(page, client) {
 /**
  * @param {string} name
  * @param {string} text
+ * @param {string} example
  */
-function parseBound(name, text) {
+function parseJsonField(name, text, example) {
   try {
     return text.trim() === "" ? undefined : JSON.parse(text);
   } catch (cause) {
-    throw new Error(`${name} must be JSON, such as [7, 10] or "ann"`, { cause });
+    throw new Error(`${name} must be JSON, such as ${example}`, { cause });
   }
 }
