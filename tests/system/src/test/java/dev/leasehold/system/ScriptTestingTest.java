@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -27,14 +28,15 @@ class ScriptTestingTest {
   void passesTestsOfPackageAndInitAndDocumentation(@TempDir Path world) throws Exception {
     CommandResult.execute("init", world).requireSuccess();
     Files.createSymbolicLink(world.resolve("node_modules"), HOME.resolve("node_modules"));
-    List<Path> testFiles =
-        new ArrayList<>(
-            List.of(
-                world.resolve("test/player.test.js"),
-                HOME.resolve("tests/system/src/test/js/test-world.test.js")));
+    List<Path> testFiles = new ArrayList<>();
+    testFiles.add(HOME.resolve("tests/system/src/test/js/test-world.test.js"));
     testFiles.add(Path.of("src/test/js/example-game.test.js").toAbsolutePath());
-    testFiles.addAll(writeFilesOfPage("script-tests.md", world));
-    testFiles.addAll(writeFilesOfPage("recipes.md", world.resolve("recipes")));
+    writeFilesOfPage("script-tests.md", world);
+    testFiles.addAll(listTestFiles(world));
+    Path recipes = world.resolve("recipes");
+    writeFilesOfPage("recipes.md", recipes);
+    copyRecipeTests(recipes);
+    testFiles.addAll(listTestFiles(recipes));
 
     // One Node.js process imports all files, so that they share one JVM.
     ProcessBuilder builder =
@@ -61,22 +63,34 @@ class ScriptTestingTest {
     }
   }
 
-  /**
-   * Writes each code block whose first line is a comment with its path, and returns the test files.
-   */
-  private static List<Path> writeFilesOfPage(String page, Path world) throws IOException {
-    List<Path> testFiles = new ArrayList<>();
-    for (MatchResult block :
-        FILE_BLOCK.matcher(Files.readString(HOME.resolve("docs/" + page))).results().toList()) {
+  /** Writes each code block whose first line is a comment with its path. */
+  private static void writeFilesOfPage(String page, Path world) throws IOException {
+    List<MatchResult> blocks =
+        FILE_BLOCK.matcher(Files.readString(HOME.resolve("docs/" + page))).results().toList();
+    assertThat(blocks).as(page).isNotEmpty();
+    for (MatchResult block : blocks) {
       Path file = world.resolve(block.group(2));
       Files.createDirectories(file.getParent());
       Files.writeString(file, block.group(1));
-      if (block.group(2).endsWith(".test.js")) {
-        testFiles.add(file);
+    }
+  }
+
+  private static void copyRecipeTests(Path world) throws IOException {
+    Path directory = Files.createDirectories(world.resolve("test"));
+    try (Stream<Path> files = Files.list(HOME.resolve("tests/system/src/test/js/recipes"))) {
+      for (Path file : files.toList()) {
+        Files.copy(file, directory.resolve(file.getFileName()));
       }
     }
-    assertThat(testFiles).as(page).isNotEmpty();
-    return testFiles;
+  }
+
+  private static List<Path> listTestFiles(Path world) throws IOException {
+    try (Stream<Path> files = Files.list(world.resolve("test"))) {
+      List<Path> testFiles =
+          files.filter(file -> file.toString().endsWith(".test.js")).sorted().toList();
+      assertThat(testFiles).as(world.toString()).isNotEmpty();
+      return testFiles;
+    }
   }
 
   /** {@code bin/leasehold} would build the checkout again. */
