@@ -170,9 +170,11 @@ const CASES = {
     const progress = await waitForJob(await startJob("late", { method: "gift" }));
     await sleeping;
     await sleep(1000);
-    for (const { id } of await listDeadLetters("late")) await runCommand("dead-letters", "retry", id);
+    const letters = await listDeadLetters("late");
+    assert.deepEqual(letters.map(({ id }) => id.match(/^late\/\d+/)[0]).sort(), ["late/3", "late/9"]);
+    for (const { id } of letters) await runCommand("dead-letters", "retry", id);
     const states = await Promise.all(Array.from({ length: 30 }, (_, index) => readState(`late/${index}`)));
-    assert.deepEqual([progress.status, states.filter(({ count }) => count !== 1)], ["done", []]);
+    assert.deepEqual([progress.status, states.filter(({ count }) => count !== 1), await listDeadLetters("late")], ["done", [], []]);
   },
   async "an index function that loops or changes the state harms no other object"() {
     await deployType("faulty", { key: "(state) => { if (state.n === 13) for (;;); if (state.n === 14) state.count++; if (state.n === 15) return [state.n, 'x'.repeat(600)]; return state.n; }" });
