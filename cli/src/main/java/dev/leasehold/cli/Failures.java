@@ -27,7 +27,8 @@ final class Failures {
   static int reportUsageError(ParameterException exception, String[] unusedArguments) {
     CommandLine command = exception.getCommandLine();
     PrintWriter error = command.getErr();
-    error.println("error: " + exception.getMessage());
+    // Picocli's messages about option groups have a prefix of their own.
+    error.println("error: " + String.valueOf(exception.getMessage()).replaceFirst("^Error: ", ""));
     UnmatchedArgumentException.printSuggestions(exception, error);
     error.println("Run '" + command.getCommandSpec().qualifiedName() + " --help' for usage.");
     return ExitCode.USAGE;

@@ -1,5 +1,6 @@
 package dev.leasehold.admin.client;
 
+import dev.leasehold.transport.machine.TextFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -49,7 +50,7 @@ public final class HttpClients {
   }
 
   private static SSLContext createSslContext(Path certificateFile) throws IOException {
-    try (InputStream input = Files.newInputStream(certificateFile)) {
+    try (InputStream input = TextFiles.openFile(certificateFile)) {
       KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
       trusted.load(null, null);
       for (Certificate certificate :

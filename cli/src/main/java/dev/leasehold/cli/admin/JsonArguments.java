@@ -9,8 +9,6 @@ import dev.leasehold.admin.client.AdminClient;
 import dev.leasehold.protocol.JsonText;
 import dev.leasehold.transport.machine.TextFiles;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
 import java.nio.file.Path;
 
 /** Reads JSON that is given as text, as {@code @FILE}, or as {@code -} for standard input. */
@@ -47,11 +45,7 @@ final class JsonArguments {
 
   private static String readText(String argument) throws IOException {
     if (argument.equals("-")) {
-      try {
-        return UTF_8.newDecoder().decode(ByteBuffer.wrap(System.in.readAllBytes())).toString();
-      } catch (CharacterCodingException error) {
-        throw new IOException("standard input is not valid UTF-8", error);
-      }
+      return TextFiles.readUtf8(System.in, "standard input");
     }
     return argument.startsWith("@") ? TextFiles.readUtf8(Path.of(argument.substring(1))) : argument;
   }

@@ -11,6 +11,7 @@ import dev.leasehold.admin.data.Importer;
 import dev.leasehold.admin.data.RuntimeFile;
 import dev.leasehold.cli.ClusterOptions;
 import dev.leasehold.cli.OutputOptions;
+import dev.leasehold.transport.machine.TextFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -126,7 +127,7 @@ public final class ImportCommand implements Callable<Integer> {
     Path copy = Files.createTempFile("leasehold-", ".jsonl");
     try {
       try (InputStream input =
-              file.toString().equals("-") ? System.in : Files.newInputStream(file);
+              file.toString().equals("-") ? System.in : TextFiles.openFile(file);
           OutputStream copyStream = Files.newOutputStream(copy)) {
         input.transferTo(copyStream);
       }

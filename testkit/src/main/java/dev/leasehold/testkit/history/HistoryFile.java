@@ -3,10 +3,13 @@ package dev.leasehold.testkit.history;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.leasehold.transport.machine.TextFiles;
 import java.io.BufferedReader;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.io.OutputStream;
+import java.nio.charset.CharacterCodingException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -51,7 +54,9 @@ public final class HistoryFile implements AutoCloseable {
   /** Reads all events. The error for a malformed line names its number. */
   public static List<HistoryEvent> readEvents(Path file) throws IOException {
     List<HistoryEvent> events = new ArrayList<>();
-    try (BufferedReader reader = Files.newBufferedReader(file)) {
+    try (BufferedReader reader =
+        new BufferedReader(
+            new InputStreamReader(TextFiles.openFile(file), StandardCharsets.UTF_8.newDecoder()))) {
       int lineNumber = 0;
       for (String line = reader.readLine(); line != null; line = reader.readLine()) {
         lineNumber++;
@@ -69,6 +74,8 @@ public final class HistoryFile implements AutoCloseable {
           throw new IOException("%s:%d: %s".formatted(file, lineNumber, e.getOriginalMessage()), e);
         }
       }
+    } catch (CharacterCodingException e) {
+      throw new IOException(file + " is not valid UTF-8", e);
     }
     return events;
   }

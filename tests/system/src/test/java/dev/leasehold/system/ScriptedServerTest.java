@@ -91,6 +91,13 @@ class ScriptedServerTest {
     assertThat(runCall().requireFailure()).isEqualTo("error: script_error: a\\u001b[2J\nb\n");
   }
 
+  @Test
+  void printsOnePrefixForAnIncompleteOptionGroup() {
+    CommandResult result = CommandResult.execute("inspect", "orc/1", "--at", "14:00");
+    assertThat(result.exitCode()).isEqualTo(2);
+    assertThat(result.error()).startsWith("error: Missing required argument(s): --archive");
+  }
+
   private CommandResult runCall() {
     return CommandResult.execute(
         "call",
