@@ -126,8 +126,7 @@ public final class ImportCommand implements Callable<Integer> {
     // The import reads its input twice, which a pipe does not allow.
     Path copy = Files.createTempFile("leasehold-", ".jsonl");
     try {
-      try (InputStream input =
-              file.toString().equals("-") ? System.in : TextFiles.openFile(file);
+      try (InputStream input = file.toString().equals("-") ? System.in : TextFiles.openFile(file);
           OutputStream copyStream = Files.newOutputStream(copy)) {
         input.transferTo(copyStream);
       }

@@ -35,11 +35,21 @@ class TicksAndTimersTest extends ExecutorTestBase {
     assertThat(getEntries("actor/b")).hasSize(15);
   }
 
+  /** With one worker no object moves, so nothing may delay a tick. */
   @Test
   void longStopCausesNoTickStorm() {
-    List<String> ids = IntStream.range(0, 200).mapToObj(index -> "actor/" + index).toList();
-    ids.stream().map(id -> submitCall(id, "startTicks", "{}")).toList().forEach(this::awaitResult);
-    cluster.runFor(Duration.ofSeconds(3));
+    List<String> ids = startTickingObjects();
+    cluster.killNode("worker-0");
+    cluster.killNode("worker-1");
+    cluster.runFor(Duration.ofSeconds(3_630));
+    cluster.startNode("worker-0");
+    cluster.runFor(Duration.ofMillis(7_110));
+    assertThat(measureIntervalErrors(ids).values()).allMatch(errorMillis -> errorMillis < 5);
+  }
+
+  @Test
+  void longStopCausesNoTickStormWhileObjectsMove() {
+    List<String> ids = startTickingObjects();
     Map<String, Long> epochsBefore = readEpochs();
     restartWorkers(Duration.ofSeconds(3_630));
     cluster.runFor(Duration.ofSeconds(7));
@@ -47,23 +57,13 @@ class TicksAndTimersTest extends ExecutorTestBase {
     List<String> movedIds =
         ids.stream().filter(id -> epochsAfter.get(id) > epochsBefore.get(id) + 1).toList();
     assertThat(movedIds).hasSizeLessThanOrEqualTo(ids.size() / 2);
-    int delayedCount = 0;
-    Map<Long, Integer> firstTickCounts = new HashMap<>();
-    for (String id : ids) {
-      List<Long> elapsed = getTickValues(id, "elapsedMs");
-      int resumedIndex = elapsed.indexOf(Collections.max(elapsed));
-      assertThat(elapsed.get(resumedIndex)).isBetween(3_630_000L, 3_635_000L);
-      List<Long> intervals = elapsed.subList(resumedIndex + 1, elapsed.size());
-      // A handoff pauses its object for two commits, and a tick can fall due in that time.
-      long toleranceMillis = movedIds.contains(id) ? 15 : 5;
-      assertThat(intervals)
-          .isNotEmpty()
-          .allMatch(value -> Math.abs(value - 2_000) < toleranceMillis);
-      delayedCount += intervals.stream().anyMatch(value -> Math.abs(value - 2_000) >= 5) ? 1 : 0;
-      firstTickCounts.merge(getTickValues(id, "time").get(resumedIndex) / 200, 1, Integer::sum);
-    }
-    assertThat(firstTickCounts.values()).allMatch(count -> count < 40);
-    assertThat(delayedCount).isLessThanOrEqualTo(2);
+    Map<String, Long> errorsMillis = measureIntervalErrors(ids);
+    // A handoff pauses its object for two commits, and a tick can fall due in that time.
+    errorsMillis.forEach(
+        (id, errorMillis) -> assertThat(errorMillis).isLessThan(movedIds.contains(id) ? 15 : 5));
+    assertThat(errorsMillis.values())
+        .filteredOn(errorMillis -> errorMillis >= 5)
+        .hasSizeLessThanOrEqualTo(2);
   }
 
   @Test
@@ -163,6 +163,33 @@ class TicksAndTimersTest extends ExecutorTestBase {
     assertThat(cluster.listObjects(ShardRequest.ObjectFilter.ACTIVE))
         .hasSize(20)
         .allMatch(object -> "worker-0".equals(object.workerName()));
+  }
+
+  private List<String> startTickingObjects() {
+    List<String> ids = IntStream.range(0, 200).mapToObj(index -> "actor/" + index).toList();
+    ids.stream().map(id -> submitCall(id, "startTicks", "{}")).toList().forEach(this::awaitResult);
+    cluster.runFor(Duration.ofSeconds(3));
+    return ids;
+  }
+
+  /**
+   * Checks that the objects have resumed with one tick each, spread over the interval. Returns each
+   * object's largest deviation of a later interval from 2,000 ms.
+   */
+  private Map<String, Long> measureIntervalErrors(List<String> ids) {
+    Map<String, Long> errorsMillis = new HashMap<>();
+    Map<Long, Integer> firstTickCounts = new HashMap<>();
+    for (String id : ids) {
+      List<Long> elapsed = getTickValues(id, "elapsedMs");
+      int resumedIndex = elapsed.indexOf(Collections.max(elapsed));
+      assertThat(elapsed.get(resumedIndex)).isBetween(3_630_000L, 3_635_000L);
+      List<Long> intervals = elapsed.subList(resumedIndex + 1, elapsed.size());
+      assertThat(intervals).isNotEmpty();
+      intervals.forEach(value -> errorsMillis.merge(id, Math.abs(value - 2_000), Math::max));
+      firstTickCounts.merge(getTickValues(id, "time").get(resumedIndex) / 200, 1, Integer::sum);
+    }
+    assertThat(firstTickCounts.values()).allMatch(count -> count < 40);
+    return errorsMillis;
   }
 
   private Map<String, Long> readEpochs() {
