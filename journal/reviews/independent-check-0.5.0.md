@@ -45,7 +45,7 @@ This history does not check how soon a cut-off node answers `unavailable` (P5), 
 | That store load on 5 nodes | Inconclusive. Its turns of 28 MB passed the documented limit for its heaps, or the CPU limit; it had no other violation |
 | 46 reproductions of earlier bugs | 43 passed. One expects no gap after an import, which has changed on purpose; one needs 0.1.0; one expects `handlers cancel` to end a handler that awaits a call, which now takes `--force` |
 
-Not run: the other 28 reproductions, `chaos`, power loss, TLS, and anything at the customer's size.
+Not run: the other 28 reproductions, `chaos`, power loss, TLS, and anything at full size.
 
 ## Findings
 

@@ -15,7 +15,7 @@ It checked [this list of promises](promises-0.5.0.md), and [restored the relaxed
 | Index keys in the turn's record | Stale, uncommitted or missing keys; unreadable old logs | `check-indexes.mjs`; an upgrade from 0.4.0 under load |
 | `sendToType` | A repeated or missed receiver | The same, and `check-index-features.mjs` |
 
-Not checked: power loss, TLS, the Helm chart, cells on real processes, recovery times, indexes after `node recover`, and anything at the customer's size.
+Not checked: power loss, TLS, the Helm chart, cells on real processes, recovery times, indexes after `node recover`, and anything at full size.
 
 ## Runs
 

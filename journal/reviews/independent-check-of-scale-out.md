@@ -19,7 +19,7 @@ The promises of the [previous check](independent-check-0.5.0.md#promises-and-the
 | A signal runs at most once and in order, and reveals no uncommitted write | volatile-state.md | `run.mjs --volatile`: numbered signals, and observations against the final logs |
 | Only a failure or migration resets a volatile state | volatile-state.md | A random incarnation in each state, with no fault but latency |
 
-Not checked: the times of failovers and of a move's pause, the quality of placement, spatial views, power loss, the Helm chart, TLS, and anything at the customer's size.
+Not checked: the times of failovers and of a move's pause, the quality of placement, spatial views, power loss, the Helm chart, TLS, and anything at full size.
 
 ## Runs
 

@@ -1,29 +1,29 @@
-# What the brief and the documents of 0.5.0 promise
+# What the requirements and the documents of 0.5.0 promise
 
 Listed by a model that wrote none of the product, as the basis of the [third independent check](independent-check-of-flow-and-failover.md). The documents remain the full text.
 A source names a page in `docs/`, or else a module's README, and a heading; `protocols` is `clients/README.md`. The exceptions are in
 [guarantees](../../docs/guarantees.md#conditions) and [known issues](../../docs/known-issues.md).
 
-## B: The brief
+## B: The requirements
 
 | ID | Promise | Source |
 |---|---|---|
-| B1 | A write with an outdated epoch is always rejected and never becomes visible | brief: promise 1 |
-| B2 | A call or tick counts as saved only when its write is acknowledged. After a reply, the change survives any crash. Retries with the same call ID take effect at most once | brief: promise 2 |
-| B3 | Each object's ticks and calls apply in one order that every reader sees. Tick counters never skip or repeat an acknowledged tick. Ticks may be delayed in a failover, never doubled | brief: promise 3 |
-| B4 | A moved item ends with exactly one holder. Once settled, readers see it in exactly one of the two objects' state, never both or neither | brief: promise 4 |
-| B5 | A worker that cannot confirm its lease refuses calls with `unavailable` | brief: promise 5 |
-| B6 | The system withstands the death of a worker with 15,000 objects, and their reactivation, while players keep calling them | brief: failure 1 |
-| B7 | A worker with 5,000 objects that wakes from a 10 s pause saves no stale state | brief: failure 2 |
-| B8 | One auction house takes 5,000 calls/s. A → B → A neither deadlocks nor leaves a trade half-applied | brief: failure 3 |
-| B9 | A crashed worker's objects resume elsewhere within seconds | brief: paragraph 1 |
-| B10 | After a crash no object runs twice, no tick is lost or doubled, and no item is duplicated | brief: paragraph 1 |
-| B11 | 2,000,000 objects, 300,000 active with a 2 s tick (150,000 ticks/s), 200,000 object calls/s, 40,000 players, 200 workers | brief: paragraph 1 |
-| B12 | Scripts are hot-swapped while the world runs | brief: paragraph 1 |
-| B13 | Up to 1,000 small nodes, many per machine, run in tests | brief: paragraph 1 |
-| B14 | Objects are serialized state in a replicated store. References are saved as IDs, never as embedded copies | brief: paragraph 2 |
-| B15 | Any worker may activate an object under a time-limited lease with a rising epoch, which fences every write | brief: paragraph 2 |
-| B16 | The system itself is written in Java | brief: last paragraph |
+| B1 | A write with an outdated epoch is always rejected and never becomes visible | requirements: promise 1 |
+| B2 | A call or tick counts as saved only when its write is acknowledged. After a reply, the change survives any crash. Retries with the same call ID take effect at most once | requirements: promise 2 |
+| B3 | Each object's ticks and calls apply in one order that every reader sees. Tick counters never skip or repeat an acknowledged tick. Ticks may be delayed in a failover, never doubled | requirements: promise 3 |
+| B4 | A moved item ends with exactly one holder. Once settled, readers see it in exactly one of the two objects' state, never both or neither | requirements: promise 4 |
+| B5 | A worker that cannot confirm its lease refuses calls with `unavailable` | requirements: promise 5 |
+| B6 | The system withstands the death of a worker with 15,000 objects, and their reactivation, while players keep calling them | requirements: failure 1 |
+| B7 | A worker with 5,000 objects that wakes from a 10 s pause saves no stale state | requirements: failure 2 |
+| B8 | One auction house takes 5,000 calls/s. A → B → A neither deadlocks nor leaves a trade half-applied | requirements: failure 3 |
+| B9 | A crashed worker's objects resume elsewhere within seconds | requirements: paragraph 1 |
+| B10 | After a crash no object runs twice, no tick is lost or doubled, and no item is duplicated | requirements: paragraph 1 |
+| B11 | 2,000,000 objects, 300,000 active with a 2 s tick (150,000 ticks/s), 200,000 object calls/s, 40,000 players, 200 workers | requirements: paragraph 1 |
+| B12 | Scripts are hot-swapped while the world runs | requirements: paragraph 1 |
+| B13 | Up to 1,000 small nodes, many per machine, run in tests | requirements: paragraph 1 |
+| B14 | Objects are serialized state in a replicated store. References are saved as IDs, never as embedded copies | requirements: paragraph 2 |
+| B15 | Any worker may activate an object under a time-limited lease with a rising epoch, which fences every write | requirements: paragraph 2 |
+| B16 | The system itself is written in Java | requirements: last paragraph |
 
 ## C: Core
 

@@ -1,6 +1,6 @@
 # Scheduling on a saturated executor
 
-Version: 0.1.0.
+Version: 0.1.0. Partly superseded by [A weighted share between commands and ticks](time-shares.md).
 
 Figures are from single `bench` runs on one 32-core VM, at scale 0.5 with 10 workers unless stated.
 

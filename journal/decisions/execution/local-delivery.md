@@ -1,6 +1,6 @@
 # Local delivery in turn groups
 
-Version: 0.3.0.
+Version: 0.3.0. Partly superseded by [One planner, and health judged by service](placement-planner.md).
 
 ## Problem
 

@@ -1,6 +1,6 @@
 # Recovery from overload
 
-Version: 0.1.0.
+Version: 0.1.0. Partly superseded by [Flow control on measured queueing delay](flow-control.md).
 
 **Problem.** Latency must be normal within 10 s of a burst's end. `bench --faults burst` could not show that: the generator
 kept every command of the burst and retried it, so the overload continued from its own queues.

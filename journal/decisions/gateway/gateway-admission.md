@@ -1,6 +1,6 @@
 # Admission control at the gateway
 
-Version: 0.2.0.
+Version: 0.2.0. Partly superseded by [Flow control on measured queueing delay](../execution/flow-control.md).
 
 Since 0.5.0 the window follows [reported queues](../execution/flow-control.md), not the latency alone.
 

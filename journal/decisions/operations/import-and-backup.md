@@ -1,6 +1,6 @@
 # Import, audit and backup
 
-Version: 0.1.0.
+Version: 0.1.0. Partly superseded by [Keeping calls from creating the objects of an import](import-reservations.md).
 
 ## Import in two passes
 

@@ -1,6 +1,6 @@
 # Modules, the build and what CI runs
 
-Version: 0.2.0.
+Version: 0.2.0. Partly superseded by [Running the checks side by side](../testing/concurrent-ci.md).
 
 Times are single runs on two cores that other work also used.
 

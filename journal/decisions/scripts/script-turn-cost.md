@@ -4,7 +4,7 @@ Version: 0.1.0.
 
 ## Problem
 
-On a 32-core AMD EPYC VM at half of the customer's load, script steps took 24 µs of 72 µs per turn. In a profile at a
+On a 32-core AMD EPYC VM at half of the full load, script steps took 24 µs of 72 µs per turn. In a profile at a
 tenth of the load, interpretation was a little over half of that, JSON 18%, and encoding and decoding log entries 9%.
 
 ## Method

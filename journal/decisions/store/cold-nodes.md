@@ -1,6 +1,6 @@
 # Cold nodes: a new leader, and a restart of everything
 
-Version: 0.3.0.
+Version: 0.3.0. Partly superseded by [Executors attach with hashes of their leases](lease-hashes.md) and [Followers compile the leader's code in advance](leader-warm-up.md) and [Nodes start with method profiles](../operations/method-profiles.md).
 
 ## Problem
 

@@ -1,6 +1,6 @@
 # Formats that can evolve
 
-Version: 0.2.0.
+Version: 0.2.0. Partly superseded by [Earlier formats leave the commit path](format-migration.md).
 
 ## Problem
 

@@ -1,6 +1,6 @@
 # A backlog of messages must not end a store node
 
-Version: 0.2.0.
+Version: 0.2.0. Partly superseded by [A flat spill, and chunks between shards](flat-spill.md).
 
 In 0.1.0 every undelivered message was on the heap of every replica, and was loaded again at a restart. Three small scripts could
 therefore end the store for good.

@@ -1,6 +1,6 @@
 # Store membership without the control group
 
-Version: 0.1.0.
+Version: 0.1.0. Partly superseded by [A voter is a data directory](voter-identity.md) and [Moving replicas](replica-moves.md).
 
 ## Problem
 

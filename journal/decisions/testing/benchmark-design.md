@@ -1,6 +1,6 @@
 # Benchmark design
 
-Version: 0.1.0.
+Version: 0.1.0. Partly superseded by [A load generator in partitions](partitioned-generator.md).
 
 ## Problem
 

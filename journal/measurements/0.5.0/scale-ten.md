@@ -1,4 +1,4 @@
-# Ten times the customer's world
+# Ten times the full world
 
 ## The questions
 
