@@ -5,7 +5,10 @@ const objects = [
   { id: "hero/ann" },
   { id: "hero/bob", balances: { gold: 50 } },
   { id: "stack/1", state: { kind: "arrow", count: 100 }, holder: "hero/ann" },
-  { id: "trade/1", state: { revision: 0, sides: [createSide("hero/ann", "hero/bob"), createSide("hero/bob", "hero/ann")] } },
+  {
+    id: "trade/1",
+    state: { revision: 0, sides: [createSide("hero/ann", "hero/bob"), createSide("hero/bob", "hero/ann")] },
+  },
 ];
 testWorld("a buyer gets the stack that was shown", objects, async (world) => {
   const callTrade = async (player, method, args) => (await world.call("trade/1", method, args, { player })).result;

@@ -2,6 +2,8 @@ package dev.leasehold.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.regex.Pattern;
@@ -16,6 +18,21 @@ public final class JsonText {
   private static final Pattern UNPAIRED_SURROGATE = Pattern.compile("\\p{Cs}");
 
   private JsonText() {}
+
+  /**
+   * Returns a factory for script data, whose keys can collide in Jackson's symbol table, and whose
+   * keys and strings can exceed its default limits.
+   */
+  public static JsonFactory createFactory() {
+    return JsonFactory.builder()
+        .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+        .streamReadConstraints(
+            StreamReadConstraints.builder()
+                .maxStringLength(Integer.MAX_VALUE)
+                .maxNameLength(Integer.MAX_VALUE)
+                .build())
+        .build();
+  }
 
   /** Decodes UTF-8 strictly, and replaces the escapes of surrogates with those characters. */
   public static String decodeJson(byte[] json) throws CharacterCodingException {

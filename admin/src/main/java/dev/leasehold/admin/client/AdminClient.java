@@ -2,9 +2,7 @@ package dev.leasehold.admin.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.oracle.truffle.js.builtins.json.JSON;
@@ -32,20 +30,7 @@ import org.jspecify.annotations.Nullable;
  * request. An error response is thrown as {@link AdminException}.
  */
 public final class AdminClient {
-  /**
-   * Reads script data, whose keys can collide in Jackson's symbol table, and whose keys and strings
-   * can exceed its default limits.
-   */
-  public static final ObjectMapper JSON =
-      new ObjectMapper(
-          JsonFactory.builder()
-              .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
-              .streamReadConstraints(
-                  StreamReadConstraints.builder()
-                      .maxStringLength(Integer.MAX_VALUE)
-                      .maxNameLength(Integer.MAX_VALUE)
-                      .build())
-              .build());
+  public static final ObjectMapper JSON = new ObjectMapper(JsonText.createFactory());
 
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
 

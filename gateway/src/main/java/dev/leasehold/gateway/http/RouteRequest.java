@@ -1,8 +1,6 @@
 package dev.leasehold.gateway.http;
 
-import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.protocol.ErrorCode;
@@ -27,16 +25,7 @@ public record RouteRequest(
     byte[] body,
     Channel channel) {
   /** The body of an edit has script state, with keys and strings of any length and hash code. */
-  private static final ObjectMapper MAPPER =
-      new ObjectMapper(
-          JsonFactory.builder()
-              .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
-              .streamReadConstraints(
-                  StreamReadConstraints.builder()
-                      .maxStringLength(Integer.MAX_VALUE)
-                      .maxNameLength(Integer.MAX_VALUE)
-                      .build())
-              .build());
+  private static final ObjectMapper MAPPER = new ObjectMapper(JsonText.createFactory());
 
   /**
    * Runs {@code action} every {@code interval} until the client's process has closed the connection

@@ -71,7 +71,9 @@ function handleFindForm(page, client) {
     nextButton.hidden = true;
     updateChildren(page.findElement("#found-objects"), []);
     try {
-      const [prefix, from, to] = ["prefix", "from", "to"].map((name) => parseJsonField(name, fields[name], '[7, 10] or "ann"'));
+      const [prefix, from, to] = ["prefix", "from", "to"].map((name) =>
+        parseJsonField(name, fields[name], '[7, 10] or "ann"'),
+      );
       const options = { prefix, from, to, reverse: "reverse" in fields, cursor, timeoutMs: 10_000 };
       const result = await client.find(fields.type.trim(), fields.index.trim(), options);
       if (requestNumber !== requestCount) return;
