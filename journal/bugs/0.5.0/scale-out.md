@@ -31,7 +31,7 @@
 The operator's reply can precede the worker's copy of the settings, and signals bypass the leader. The test that showed this was first changed to make a call before the signal. The
 independent check judged that weaker, so the original case is back, and passes with the present timing. A variant that delays the link to the worker by 30 ms failed until [deployments waited for the executors](volatile.md#a-signal-overtook-a-deployment).
 
-## The planner moves objects after it has settled (open)
+## The planner moves objects after it has settled
 
 In one of 100 generated clusters, noise carried an executor across the tolerance once, and 117 objects moved where the test allows 58. The test was first changed to take the quieter of
-two windows. It has its single window again, and that seed is an expected failure.
+two windows. It has its single window again, and [passes](planned-changes.md#noise-moved-objects-minutes-after-the-cluster-had-settled).

@@ -19,6 +19,8 @@ final class ExecutorModel {
 
   private static final double COSTLY_ERROR_SHARE = 0.15;
 
+  private static final double MIN_DOMINANT_LOAD = 0.15;
+
   /** Smaller differences in the load per object are noise, or come from the mix of objects. */
   private static final double MIN_SPEED_RATIO = 1.5;
 
@@ -112,6 +114,11 @@ final class ExecutorModel {
 
   double getMemoryPressure() {
     return pressurePerByte * (heap.costlyBytes + heap.ordinaryBytes);
+  }
+
+  /** Returns whether one object takes a large part of this executor's time. */
+  boolean hasDominantObject() {
+    return getHottestLoad() >= MIN_DOMINANT_LOAD;
   }
 
   boolean isMemoryShort() {

@@ -38,8 +38,14 @@ public record ExecutorState(
    *
    * @param isReliable whether it rests on at least 2 s of reports
    * @param isSaturated whether the latest report showed no spare time
+   * @param hasCostlyLoadRisen whether an object has arrived or become hot in the last 2 to 8 s
    */
-  public record Load(double low, double mean, boolean isReliable, boolean isSaturated) {}
+  public record Load(
+      double low,
+      double mean,
+      boolean isReliable,
+      boolean isSaturated,
+      boolean hasCostlyLoadRisen) {}
 
   /** An object that is planned by itself. It is not movable for some time after a move. */
   public record CostlyObject(String objectId, double load, long heapBytes, boolean isMovable) {}

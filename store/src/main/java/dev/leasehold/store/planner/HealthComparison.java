@@ -29,6 +29,12 @@ public final class HealthComparison {
   private static final int SEVERE_STALL_PERMILLE = 650;
   private static final double MODERATE_RATE = 0.08;
 
+  // So does a steady delay, which comes from the link: the least of this many round trips is late
+  // too, and below their median by at most this share, or the peers' round trip. Steal time delays
+  // each by a different amount.
+  private static final int STEADY_COUNT = 16;
+  private static final double MAX_STEADY_SPREAD = 0.1;
+
   private static final long MIN_CHANGE_INTERVAL_NANOS = 1_000_000_000L;
   private static final long MIN_PROBATION_NANOS = 10_000_000_000L;
 
@@ -48,6 +54,8 @@ public final class HealthComparison {
     /** Whether the latest late round trip was only moderately late. */
     private boolean isModerate;
 
+    private final long[] recentNanos = new long[STEADY_COUNT];
+    private int nextRecentIndex;
     private long meanNanos;
     private long scoreNanos;
     private boolean isSlow;
@@ -75,6 +83,15 @@ public final class HealthComparison {
       return probation.isForgotten(nowNanos) && moderateProbation.isForgotten(nowNanos);
     }
 
+    private boolean isSteadilyAbove(long limitNanos, long typicalNanos) {
+      long[] sorted = recentNanos.clone();
+      Arrays.sort(sorted);
+      long medianNanos = sorted[STEADY_COUNT / 2];
+      return sorted[0] > limitNanos
+          && medianNanos - sorted[0]
+              <= Math.max((long) (MAX_STEADY_SPREAD * medianNanos), typicalNanos);
+    }
+
     private boolean isOnProbation(long nowNanos) {
       return probation.isWaiting(nowNanos) || moderateProbation.isWaiting(nowNanos);
     }
@@ -100,13 +117,18 @@ public final class HealthComparison {
   /** Adds a round trip that stands for the last {@code intervalNanos}. */
   public void addRoundTrip(
       Health health, long roundTripNanos, long intervalNanos, int stallPermille) {
-    long excessNanos = roundTripNanos - LATE_FACTOR * getTypicalNanos(health) - LATE_MARGIN_NANOS;
+    health.recentNanos[health.nextRecentIndex] = roundTripNanos;
+    health.nextRecentIndex = (health.nextRecentIndex + 1) % STEADY_COUNT;
+    long typicalNanos = getTypicalNanos(health);
+    long limitNanos = LATE_FACTOR * typicalNanos + LATE_MARGIN_NANOS;
+    long excessNanos = roundTripNanos - limitNanos;
     long stepNanos;
     if (excessNanos <= 0) {
       stepNanos = (long) (-RECOVERY_RATE * intervalNanos);
     } else if (stallPermille >= SEVERE_STALL_PERMILLE) {
       stepNanos = MAX_SCORE_STEP_NANOS;
-    } else if (excessNanos >= SEVERE_EXCESS_NANOS) {
+    } else if (excessNanos >= SEVERE_EXCESS_NANOS
+        || health.isSteadilyAbove(limitNanos, typicalNanos)) {
       stepNanos = Math.min(MAX_SCORE_STEP_NANOS, intervalNanos + roundTripNanos);
     } else {
       stepNanos = (long) (MODERATE_RATE * intervalNanos);

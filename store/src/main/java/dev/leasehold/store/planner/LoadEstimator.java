@@ -35,6 +35,10 @@ public final class LoadEstimator {
   private static final double MIN_PROPORTIONAL_LOAD = 0.2;
   private static final double MAX_COUNT_DEVIATION = 0.2;
 
+  /** A smaller rise of the costly load is within the planner's tolerance. */
+  private static final double MIN_COSTLY_RISE = 0.1;
+
+  private final double[] costlyLoads = new double[HISTORY_COUNT];
   private final double[] loads = new double[HISTORY_COUNT];
   private final int[] objectCounts = new int[HISTORY_COUNT];
   private int reportCount;
@@ -58,6 +62,7 @@ public final class LoadEstimator {
     double demand = load + (SATURATION_FACTOR - 1) * Math.max(0, load - SATURATED_LOAD);
     double ordinaryShare = load <= costlyLoad ? 0 : 1 - costlyLoad / load;
     loads[reportCount % HISTORY_COUNT] = demand * ordinaryShare;
+    costlyLoads[reportCount % HISTORY_COUNT] = costlyLoad;
     objectCounts[reportCount % HISTORY_COUNT] = objectCount;
     reportCount++;
     saturatedCount = load >= SATURATED_LOAD ? saturatedCount + 1 : 0;
@@ -103,7 +108,20 @@ public final class LoadEstimator {
         Math.max(0, low - computeMargin(lowCount)),
         median,
         reportCount >= RECENT_COUNT,
-        saturatedCount > 0);
+        saturatedCount > 0,
+        hasCostlyLoadRisen());
+  }
+
+  /** Compares the least of the latest reports with the greatest of the oldest, to ignore noise. */
+  private boolean hasCostlyLoadRisen() {
+    double latestLoad = MAX_LOAD;
+    double oldestLoad = 0;
+    for (int offset = 0; offset < RECENT_COUNT; offset++) {
+      latestLoad =
+          Math.min(latestLoad, costlyLoads[Math.floorMod(reportCount - 1 - offset, HISTORY_COUNT)]);
+      oldestLoad = Math.max(oldestLoad, costlyLoads[(reportCount + offset) % HISTORY_COUNT]);
+    }
+    return latestLoad >= oldestLoad + MIN_COSTLY_RISE;
   }
 
   /** The error grows while there are fewer than {@code expectedCount} reports. */

@@ -7,12 +7,14 @@ import java.util.List;
  *
  * @param allowances one for each executor
  * @param quota how many objects an executor may get in one round beyond what its peers get
+ * @param quietRoundCount how many plans in a row, up to a limit, have moved nothing
  */
 public record PlacementPlan(
     List<ObjectMove> moves,
     List<Transfer> transfers,
     List<Allowance> allowances,
     int quota,
+    int quietRoundCount,
     SuccessorTable successors) {
 
   /** Moves a costly object, with its group. */

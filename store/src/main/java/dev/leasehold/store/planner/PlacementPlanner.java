@@ -37,6 +37,12 @@ public final class PlacementPlanner {
   private static final double MAX_BALANCED_PRESSURE = 0.8;
 
   private static final double TOLERANCE = 0.15;
+
+  // Noise carries an executor that rests just within any tolerance across it in the end. So the
+  // tolerance widens once it has held for this many rounds.
+  private static final int SETTLED_ROUND_COUNT = 60;
+  private static final double SETTLED_TOLERANCE = 0.25;
+
   private static final double PEER_TOLERANCE = 0.1;
   private static final double CONVERGED_TOLERANCE = 0.02;
 
@@ -93,8 +99,12 @@ public final class PlacementPlanner {
   private final double objectCount;
   private final double meanCount;
   private final boolean hasIdleExecutor;
+  private final int quietRoundCount;
+  private final double tolerance;
 
-  private PlacementPlanner(int shardId, List<ExecutorState> executors, long unownedCount) {
+  private PlacementPlanner(
+      int shardId, List<ExecutorState> executors, long unownedCount, int quietRoundCount) {
+    this.quietRoundCount = quietRoundCount;
     this.shardId = shardId;
     double ownedCount = sum(executors, ExecutorState::objectCount);
     objectCount = ownedCount + unownedCount;
@@ -128,6 +138,11 @@ public final class PlacementPlanner {
               typicalLoad));
     }
     reserveRoomForFailovers();
+    tolerance =
+        quietRoundCount >= SETTLED_ROUND_COUNT
+                && models.stream().noneMatch(ExecutorModel::isMemoryShort)
+            ? SETTLED_TOLERANCE
+            : TOLERANCE;
   }
 
   /** Lowers the level of each executor that could not run its standby's object beside its own. */
@@ -153,10 +168,11 @@ public final class PlacementPlanner {
    * Plans one round. Callable from any thread.
    *
    * @param unownedCount the objects that {@code executors} will get from elsewhere
+   * @param quietRoundCount that of the previous plan
    */
   public static PlacementPlan createPlan(
-      int shardId, List<ExecutorState> executors, long unownedCount) {
-    return new PlacementPlanner(shardId, executors, unownedCount).planRound();
+      int shardId, List<ExecutorState> executors, long unownedCount, int quietRoundCount) {
+    return new PlacementPlanner(shardId, executors, unownedCount, quietRoundCount).planRound();
   }
 
   private static double sum(
@@ -187,11 +203,15 @@ public final class PlacementPlanner {
     int quota = (int) Math.max(MIN_QUOTA, meanCount * MAX_INFLOW_SHARE);
     List<Allowance> allowances =
         models.stream().map(model -> createAllowance(model, level)).toList();
+    List<Transfer> transfers = planTransfers(level, allowances, quota);
     return new PlacementPlan(
         moves,
-        planTransfers(level, allowances, quota),
+        transfers,
         allowances,
         quota,
+        moves.isEmpty() && transfers.isEmpty()
+            ? Math.min(quietRoundCount + 1, SETTLED_ROUND_COUNT)
+            : 0,
         new SuccessorTable(models.stream().map(model -> model.state).toList(), allowances));
   }
 
@@ -257,12 +277,12 @@ public final class PlacementPlanner {
     double pressure =
         Math.max(
             isForLoad ? source.getLeastFixedLoad() : 0, isForMemory ? source.getFixedMemory() : 0);
-    if (pressure <= level.pressure() * (1 + TOLERANCE)) {
+    if (pressure <= level.pressure() * (1 + tolerance)) {
       return null;
     }
     double maxPressure =
         pressure
-            - Math.max(MIN_MOVE_COST, pressure * RELATIVE_MOVE_COST)
+            - Math.max(MIN_MOVE_COST, pressure * RELATIVE_MOVE_COST) * tolerance / TOLERANCE
             - object.heapBytes() * MOVE_COST_PER_BYTE;
     ExecutorModel best = null;
     double bestRank = Double.MAX_VALUE;
@@ -306,18 +326,20 @@ public final class PlacementPlanner {
    * An executor asks for objects only up to the mean count, which has no noise. Beyond that, it
    * gets those that others must shed.
    */
-  private double computeMinCount(ExecutorModel model, Level level, double tolerance) {
+  private double computeMinCount(ExecutorModel model, Level level, double allowedShare) {
     // The few objects of a hot object's successor give a poor estimate of their load.
     return new Level(level.pressure(), meanCount)
-        .scale((1 - tolerance) * (1 + model.levelShare) / 2)
+        .scale((1 - allowedShare) * (1 + model.levelShare) / 2)
         .computeCapacity(model, model.getHighLoad());
   }
 
   private Trend findTrend(ExecutorModel model, Level level) {
     ExecutorState state = model.state;
     int count = state.objectCount();
-    double maxCount = level.scale(1 + TOLERANCE).computeCapacity(model, model.getLowLoad());
-    double minCount = computeMinCount(model, level, TOLERANCE);
+    // The lower bound ignores noise, but a new hot object is none.
+    double load = state.load().hasCostlyLoadRisen() ? state.load().mean() : model.getLowLoad();
+    double maxCount = level.scale(1 + tolerance).computeCapacity(model, load);
+    double minCount = computeMinCount(model, level, tolerance);
     boolean mayShed =
         level.pressure() <= MAX_BALANCED_PRESSURE
             || !state.costlyObjects().isEmpty()
@@ -360,6 +382,7 @@ public final class PlacementPlanner {
     boolean isMemoryShort = models.stream().anyMatch(ExecutorModel::isMemoryShort);
     List<Offer> surpluses = new ArrayList<>();
     List<Offer> deficits = new ArrayList<>();
+    List<Offer> saturatedDeficits = new ArrayList<>();
     for (ExecutorModel model : models) {
       double excess = model.state.objectCount() - computeTarget(model, level);
       Trend trend = allowances.get(model.index).trend();
@@ -372,11 +395,21 @@ public final class PlacementPlanner {
         surpluses.add(new Offer(model.index, excess, maxCount, trend == Trend.SHEDDING));
       } else if (isMemoryShort || !model.state.load().isSaturated()) {
         deficits.add(new Offer(model.index, -excess, quota, trend == Trend.FILLING));
+      } else if (!model.hasDominantObject()) {
+        saturatedDeficits.add(new Offer(model.index, -excess, quota, /* isUrgent= */ false));
       }
     }
+    List<Transfer> transfers = new ArrayList<>();
+    matchOffers(surpluses, deficits, transfers);
+    // It still makes room for a dominant object, for which callers on all executors wait.
+    surpluses.removeIf(offer -> !models.get(offer.index).hasDominantObject());
+    matchOffers(surpluses, saturatedDeficits, transfers);
+    return transfers;
+  }
+
+  private void matchOffers(List<Offer> surpluses, List<Offer> deficits, List<Transfer> transfers) {
     ArrayDeque<Offer> sources = sortOffers(surpluses);
     ArrayDeque<Offer> destinations = sortOffers(deficits);
-    List<Transfer> transfers = new ArrayList<>();
     while (!sources.isEmpty()
         && !destinations.isEmpty()
         && (sources.getFirst().isUrgent || destinations.getFirst().isUrgent)) {
@@ -392,7 +425,6 @@ public final class PlacementPlanner {
       spendOffer(sources, count);
       spendOffer(destinations, count);
     }
-    return transfers;
   }
 
   private static ArrayDeque<Offer> sortOffers(List<Offer> offers) {

@@ -38,6 +38,7 @@ final class ModelCluster {
   ToDoubleFunction<Executor> noise = _ -> 1;
 
   int round;
+  private int quietRoundCount;
   private final Map<String, Backoff> rests = new HashMap<>();
 
   void addExecutors(int count, int objectCount) {
@@ -56,7 +57,8 @@ final class ModelCluster {
     long moveCount = 0;
     for (int count = 0; count < 2 * seconds; count++) {
       round++;
-      moveCount += applyPlan(PlacementPlanner.createPlan(0, describeExecutors(), 0));
+      moveCount +=
+          applyPlan(PlacementPlanner.createPlan(0, describeExecutors(), 0, quietRoundCount));
     }
     return moveCount;
   }
@@ -105,6 +107,7 @@ final class ModelCluster {
   }
 
   private long applyPlan(PlacementPlan plan) {
+    quietRoundCount = plan.quietRoundCount();
     executors.forEach(executor -> executor.trend = plan.allowances().get(executor.index).trend());
     for (PlacementPlan.ObjectMove move : plan.moves()) {
       Double load = executors.get(move.sourceIndex()).hotLoads.remove(move.objectId());

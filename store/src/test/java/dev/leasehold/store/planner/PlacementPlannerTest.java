@@ -17,11 +17,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PlacementPlannerTest {
-  private static final int LATE_MOVE_SEED = 44;
-
   private final ModelCluster cluster = new ModelCluster();
   private final SplittableRandom random = new SplittableRandom(1);
 
@@ -65,6 +62,17 @@ class PlacementPlannerTest {
     cluster.noise = executor -> (executor.index + cluster.round / 10) % 3 == 0 ? 1.3 : 0.85;
 
     assertThat(cluster.runForSeconds(60)).isZero();
+  }
+
+  @Test
+  void makesRoomForAHotObjectWhileAllExecutorsAreSaturated() {
+    cluster.addExecutors(20, 15_000);
+    cluster.loadPerObject = 1.5 / 15_000;
+    cluster.executors.getFirst().hotLoads.put("auction/main", 1.5);
+
+    assertThat(cluster.runForSeconds(10)).isLessThanOrEqualTo(15_000);
+
+    assertThat(cluster.executors.getFirst().objectCount).isLessThan(1_500);
   }
 
   @Test
@@ -193,13 +201,7 @@ class PlacementPlannerTest {
   }
 
   static IntStream listSeeds() {
-    return IntStream.range(0, 100).filter(seed -> seed != LATE_MOVE_SEED);
-  }
-
-  @Test
-  @ExpectedToFail(value = "journal/bugs/0.5.0/scale-out.md", withExceptions = AssertionError.class)
-  void staysAtTheEdgeOfTheTolerance() {
-    convergesFromAnyStateAndStays(LATE_MOVE_SEED);
+    return IntStream.range(0, 300);
   }
 
   @ParameterizedTest
@@ -255,7 +257,7 @@ class PlacementPlannerTest {
   void spreadsSuccessorsEvenlyOverOtherWorkersAndKeepsThemWhenOneFails() {
     cluster.addExecutors(10, 1_000);
     SuccessorTable table =
-        PlacementPlanner.createPlan(0, cluster.describeExecutors(), 0).successors();
+        PlacementPlanner.createPlan(0, cluster.describeExecutors(), 0, 0).successors();
 
     Map<Integer, Long> counts =
         IntStream.range(0, 9_000)
@@ -276,7 +278,7 @@ class PlacementPlannerTest {
     cluster.addExecutors(4, 1_000);
     cluster.executors.get(1).hotLoads.put("boss/1", 0.1);
     SuccessorTable table =
-        PlacementPlanner.createPlan(0, cluster.describeExecutors(), 0).successors();
+        PlacementPlanner.createPlan(0, cluster.describeExecutors(), 0, 0).successors();
 
     assertThat(table.findIdleSuccessor("worker-0", "zone-0", _ -> true, _ -> 0)).isEqualTo(2);
     assertThat(table.findIdleSuccessor("worker-0", "zone-0", index -> index == 3, _ -> 0))

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The planner's moves on a running cluster. */
 class PlacementTest extends PlacementTestBase {
@@ -89,9 +88,6 @@ class PlacementTest extends PlacementTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/reviews/test-debt-0.5.0.md",
-      withExceptions = AssertionError.class)
   void isolatesAHotObjectAtTheEdgeOfTheTolerance() {
     checkIsolationOfHotObjects(/* turnCostNanos= */ 170_000);
   }

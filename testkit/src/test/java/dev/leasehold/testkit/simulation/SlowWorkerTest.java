@@ -9,7 +9,6 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A worker that renews its leases, but serves far worse than its peers, loses its objects. */
 class SlowWorkerTest extends PlacementTestBase {
@@ -21,7 +20,16 @@ class SlowWorkerTest extends PlacementTestBase {
   }
 
   @ParameterizedTest
-  @CsvSource({"200, false", "300, false", "600, false", "1200, true", "1800, true"})
+  @CsvSource({
+    "30, false",
+    "60, false",
+    "120, false",
+    "200, false",
+    "300, false",
+    "600, false",
+    "1200, true",
+    "1800, true"
+  })
   void leavesAWorkerOnASlowLink(long roundTripMillis, boolean expectsExpiry) {
     cluster.network.setExtraLatency(SLOW_WORKER, () -> roundTripMillis * MILLISECOND / 2);
 
@@ -31,8 +39,9 @@ class SlowWorkerTest extends PlacementTestBase {
   }
 
   @Test
-  void leavesAModeratelySlowWorkerOnlyOnceThatHasLasted() {
-    cluster.network.setExtraLatency(SLOW_WORKER, () -> 30 * MILLISECOND);
+  void leavesAWorkerWithIrregularDelaysOnlyOnceTheyHaveLasted() {
+    cluster.network.setExtraLatency(
+        SLOW_WORKER, () -> cluster.random.nextLong(10 * MILLISECOND, 50 * MILLISECOND));
     assertThat(countMoves(() -> runForSeconds(15))).isZero();
 
     runForSeconds(10);
@@ -53,15 +62,6 @@ class SlowWorkerTest extends PlacementTestBase {
 
     runForSeconds(60);
     assertThat(countObjects(SLOW_WORKER)).isPositive();
-  }
-
-  /** A fix replaces the first assertion of the test above, but must still ignore steal time. */
-  @Test
-  @ExpectedToFail(
-      value = "journal/reviews/test-debt-0.5.0.md",
-      withExceptions = AssertionError.class)
-  void leavesAWorkerWithASteadyRoundTripOf60MillisAtOnce() {
-    leavesAWorkerOnASlowLink(60, /* expectsExpiry= */ false);
   }
 
   @Test

@@ -106,7 +106,8 @@ final class Destinations implements Successors {
     this.queues = queues;
     sessions = attached.listSessions();
     long nowNanos = term.loop.getNanoTime();
-    round = new Round(PlacementPlanner.createPlan(term.shardId, List.of(), 0), List.of(), nowNanos);
+    round =
+        new Round(PlacementPlanner.createPlan(term.shardId, List.of(), 0, 0), List.of(), nowNanos);
     expectedExecutorCount = state.registrations.size();
     expectationEndNanos = nowNanos + RESTART_NANOS;
     groupPeriodEndNanos = nowNanos + RESTART_NANOS;

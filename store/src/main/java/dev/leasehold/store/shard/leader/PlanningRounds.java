@@ -37,6 +37,7 @@ final class PlanningRounds {
   private final CostlyObjects costly;
   private final GroupMoves moves;
   private boolean isPlanning;
+  private int quietRoundCount;
 
   PlanningRounds(
       LeaderTerm term,
@@ -119,10 +120,14 @@ final class PlanningRounds {
     long unownedCount =
         placement.getUnownedCount()
             - sessions.stream().mapToLong(session -> session.acquiringCount).sum();
+    int previousQuietCount = isRecovering() ? 0 : quietRoundCount;
     term.runInBackground(
-        () -> PlacementPlanner.createPlan(term.shardId, executors, Math.max(0, unownedCount)),
+        () ->
+            PlacementPlanner.createPlan(
+                term.shardId, executors, Math.max(0, unownedCount), previousQuietCount),
         plan -> {
           isPlanning = false;
+          quietRoundCount = plan.quietRoundCount();
           destinations.applyPlan(plan, sessions, totalCount);
           term.requestFlush(placement);
           moveCostlyObjects(plan, sessions);
