@@ -4,9 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.object.log.ObjectLog;
 import dev.leasehold.object.schedule.Schedule;
-import dev.leasehold.protocol.object.ObjectReply.Failure;
 import dev.leasehold.protocol.release.RuntimeTypes;
-import dev.leasehold.protocol.release.TypeManifest;
 import dev.leasehold.protocol.shard.ChainRoot;
 import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.ObjectHeader;
@@ -24,33 +22,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One object on this executor under one epoch. {@link ActivationDriver} runs it, and changes it
- * only through the transitions below. An illegal transition throws, which quarantines the object.
+ * only through the transitions below and those of {@link ReleaseBinding}. An illegal one throws, which quarantines the object.
  *
  * <pre>
  * lease      granted -> loaded -> discarded;  granted -> discarded
  * existence  ABSENT -> EXISTING -> DESTROYED;  DESTROYED -> EXISTING, by a restore
- * binding    UNBOUND -> READY | UNKNOWN_TYPE
- *            READY -> AWAITING_MIGRATION;  READY | UNKNOWN_TYPE -> BLOCKED
- *            any -> READY | UNKNOWN_TYPE, once the binding is outdated
  * </pre>
  *
  * <p>The states are fields of this object, because a turn would miss the cache on any other one.
  */
-final class Activation extends RecordedHeader {
+final class Activation extends ReleaseBinding {
   private enum Existence {
     ABSENT,
     EXISTING,
     DESTROYED
-  }
-
-  private enum Binding {
-    UNBOUND,
-    READY,
-    UNKNOWN_TYPE,
-    /** A migration waits for suspended handlers, and {@link #type} is of their release. */
-    AWAITING_MIGRATION,
-    /** A quarantine or a failed migration keeps scripts from running. */
-    BLOCKED
   }
 
   final ShardRegistration registration;
@@ -99,23 +84,6 @@ final class Activation extends RecordedHeader {
 
   /** Whether a command's chain has run here since the last record without open work. */
   private boolean mayHaveClientHandler;
-
-  private Binding binding = Binding.UNBOUND;
-  private boolean isBindingOutdated = true;
-
-  /** The release that was active at the latest {@link #bindType}. */
-  private int boundReleaseNumber;
-
-  private @Nullable TypeBinding type;
-
-  /** Not null exactly if {@link #binding} is {@code BLOCKED}. */
-  private @Nullable Failure blockingFailure;
-
-  /** Not null exactly if {@link #binding} is {@code AWAITING_MIGRATION}. */
-  private @Nullable MigrationWait migrationWait;
-
-  /** True from the binding of a type with {@code onConnect} until every session has begun. */
-  private boolean mayHavePendingSession;
 
   /** The handler of a tick that has neither returned nor thrown, or 0. */
   private long suspendedTickId;
@@ -282,6 +250,7 @@ final class Activation extends RecordedHeader {
     return getLog().getExchanges().isDestructionPending();
   }
 
+  @Override
   boolean canMigrate() {
     return !hasSuspendedHandlers() && !isLocked();
   }
@@ -305,6 +274,7 @@ final class Activation extends RecordedHeader {
   void markCreated() {
     checkState(existence == Existence.ABSENT, "be created");
     existence = Existence.EXISTING;
+    TypeBinding type = getType();
     isUnusedFeed = type != null && type.isQueue && type.manifest.equals(RuntimeTypes.FEED);
     setTicking(type != null && type.hasTick() && !getSchedule().isStopped());
   }
@@ -363,7 +333,7 @@ final class Activation extends RecordedHeader {
         | (getSchedule().hasTimersAround(TurnRecord.NEVER_MILLIS) ? ObjectFlags.CONNECTED : 0)
         | (getLog().hasOpenWork() ? ObjectFlags.OPEN_WORK : 0)
         // The next binding repeats the migration, and restates a failure.
-        | (blockingFailure != null && quarantine == null && !isBindingOutdated
+        | (getBlockingFailure() != null && quarantine == null && !isBindingOutdated()
             ? ObjectFlags.MIGRATION_FAILED
             : 0)
         | recoveryFlags
@@ -384,33 +354,11 @@ final class Activation extends RecordedHeader {
     return hasRecordedOpenWork;
   }
 
-  // Binding.
+  // Release.
 
-  /** Returns whether a turn may run without {@link #bindType}. */
-  boolean isBoundTo(int activeReleaseNumber) {
-    return boundReleaseNumber == activeReleaseNumber
-        && !isBindingOutdated
-        && !(isAwaitingMigration() && canMigrate());
-  }
-
-  boolean isBindingOutdated() {
-    return isBindingOutdated;
-  }
-
-  /** Makes the next turn choose a release first. */
-  void invalidateBinding() {
-    isBindingOutdated = true;
-  }
-
-  /** Binds the active release; {@code activeType} is null if that lacks the object's type. */
-  void bindType(int activeReleaseNumber, @Nullable TypeBinding activeType) {
-    checkState(!isBoundTo(activeReleaseNumber), "bind a release");
-    binding = activeType == null ? Binding.UNKNOWN_TYPE : Binding.READY;
-    isBindingOutdated = false;
-    boundReleaseNumber = activeReleaseNumber;
-    setType(activeType);
-    blockingFailure = null;
-    migrationWait = null;
+  @Override
+  void trackIndexKeys() {
+    IndexKeyState.getOrCreate(this);
   }
 
   /**
@@ -418,7 +366,7 @@ final class Activation extends RecordedHeader {
    * of a lost release counts as its original, so that its number marks the objects of the lost one.
    */
   void adoptRelease() {
-    adoptRelease(requireNonNull(type).scripts.getRelease().getOriginalNumber());
+    adoptRelease(requireNonNull(getType()).scripts.getRelease().getOriginalNumber());
     isVersionEdited = false;
   }
 
@@ -426,6 +374,7 @@ final class Activation extends RecordedHeader {
   void markStateReplaced(int previousVersion) {
     int stateVersion = getScript().getStateVersion();
     isVersionEdited |= stateVersion != previousVersion;
+    TypeBinding type = getType();
     // A blocked object adopts no release, but its release tells which one defined the new version.
     if (type != null && stateVersion > previousVersion) {
       raiseRelease(type.scripts.getRelease().getOriginalNumber());
@@ -435,60 +384,13 @@ final class Activation extends RecordedHeader {
   }
 
   void adoptRelease(int number) {
-    checkState(binding == Binding.READY, "adopt a release");
-    TypeBinding boundType = requireNonNull(type);
+    checkState(getBinding() == Binding.READY, "adopt a release");
+    TypeBinding boundType = requireNonNull(getType());
     raiseRelease(number);
     // An object whose type has lost its tick function stays active, so a rollback resumes it.
     if (exists() && boundType.hasTick() && !getSchedule().isStopped()) {
       setTicking(true);
     }
-  }
-
-  /** Keeps the object on {@code oldType} until its suspended handlers have ended. */
-  void awaitMigration(@Nullable TypeBinding oldType, MigrationWait wait) {
-    checkState(binding == Binding.READY && !canMigrate(), "await a migration");
-    binding = Binding.AWAITING_MIGRATION;
-    setType(oldType);
-    migrationWait = wait;
-  }
-
-  private void setType(@Nullable TypeBinding newType) {
-    type = newType;
-    mayHavePendingSession = hasHook(TypeManifest.ON_CONNECT);
-    if (newType != null && !newType.manifest.indexes().isEmpty()) {
-      IndexKeyState.getOrCreate(this);
-    }
-  }
-
-  /** Returns whether the scripts that new handlers run define the hook. */
-  boolean hasHook(String name) {
-    return type != null && type.hasHook(name);
-  }
-
-  boolean mayHavePendingSession() {
-    return mayHavePendingSession;
-  }
-
-  void markSessionsBegun() {
-    mayHavePendingSession = false;
-  }
-
-  void blockScripts(Failure failure) {
-    checkState(binding == Binding.READY || binding == Binding.UNKNOWN_TYPE, "block its scripts");
-    binding = Binding.BLOCKED;
-    blockingFailure = failure;
-  }
-
-  boolean isAwaitingMigration() {
-    return binding == Binding.AWAITING_MIGRATION;
-  }
-
-  @Nullable MigrationWait getMigrationWait() {
-    return migrationWait;
-  }
-
-  int getBoundReleaseNumber() {
-    return boundReleaseNumber;
   }
 
   /** Lists the releases that the suspended handlers of a loaded activation keep in use. */
@@ -502,25 +404,15 @@ final class Activation extends RecordedHeader {
     return numbers;
   }
 
-  /** Returns the scripts that new handlers run, or null if the release has no such type. */
-  @Nullable TypeBinding getType() {
-    return type;
-  }
-
-  /** Returns why the object runs no script: a quarantine or a failed migration. */
-  @Nullable Failure getBlockingFailure() {
-    return blockingFailure;
-  }
-
   boolean canResumeHandlers() {
-    return blockingFailure == null && !isLocked();
+    return getBlockingFailure() == null && !isLocked();
   }
 
   // Ticks.
 
   /** Returns whether the object may start a tick, which runs the old release before a migration. */
   boolean acceptsTick() {
-    return exists() && type != null && canResumeHandlers() && !isDestructionPending();
+    return exists() && getType() != null && canResumeHandlers() && !isDestructionPending();
   }
 
   void setTicking(boolean ticking) {
@@ -536,7 +428,7 @@ final class Activation extends RecordedHeader {
     Schedule schedule = getSchedule();
     schedule.followClock(registration.getSettings().getTickClock(), nowMillis);
     return schedule.planNextTick(
-        objectId, requireNonNull(type).manifest.tickIntervalMillis(), nowMillis);
+        objectId, requireNonNull(getType()).manifest.tickIntervalMillis(), nowMillis);
   }
 
   /** Holds back further ticks until {@link #endTick} of {@code handlerId}. */
@@ -605,6 +497,6 @@ final class Activation extends RecordedHeader {
   private IllegalStateException createTransitionError(String transition) {
     return new IllegalStateException(
         "%s cannot %s: epoch=%d, existence=%s, binding=%s, isLoaded=%b, isDiscarded=%b"
-            .formatted(objectId, transition, epoch, existence, binding, isLoaded(), isDiscarded));
+            .formatted(objectId, transition, epoch, existence, getBinding(), isLoaded(), isDiscarded));
   }
 }

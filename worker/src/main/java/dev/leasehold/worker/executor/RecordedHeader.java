@@ -7,7 +7,7 @@ import dev.leasehold.protocol.shard.ObjectHeader;
  * The counters of an activation's {@link ObjectHeader} as of its latest record, which may not be
  * committed yet. Like {@link SchedulerEntry}, it is a superclass of {@link Activation}.
  */
-abstract sealed class RecordedHeader extends ResourceUsage permits Activation {
+abstract sealed class RecordedHeader extends ResourceUsage permits ReleaseBinding {
   private long recordVersion;
   private long tickNumber;
   private long eventCount;
