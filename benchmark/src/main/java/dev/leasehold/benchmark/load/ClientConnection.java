@@ -28,9 +28,13 @@ final class ClientConnection {
   private static final long STEADY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long RESEND_INTERVAL_MILLIS = 1000;
 
+  /** See {@link LoadGenerator#SENT_LATE} and {@link LoadGenerator#SLOW_REPLY}. */
+  private static final long LONG_WAIT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private static final class Call {
     final Arrival arrival;
     final Command command;
+    final long startNanos;
 
     /** The request's JSON text after its ID, which differs between attempts. */
     final String requestSuffix;
@@ -44,7 +48,8 @@ final class ClientConnection {
     @Nullable JsonNode finalReply;
     @Nullable Future<?> timer;
 
-    Call(Arrival arrival, Command command, String requestSuffix) {
+    Call(Arrival arrival, Command command, long startNanos, String requestSuffix) {
+      this.startNanos = startNanos;
       this.arrival = arrival;
       this.command = command;
       this.requestSuffix = requestSuffix;
@@ -228,6 +233,12 @@ final class ClientConnection {
     CommandStatistics statistics = call.arrival.statistics();
     statistics.recordLatency(label, dueNanos, latencyNanos);
     statistics.recordIfHot(call.command, latencyNanos);
+    if (call.startNanos - dueNanos > LONG_WAIT_NANOS) {
+      statistics.countOutcome(LoadGenerator.SENT_LATE);
+    }
+    if (nowNanos - call.startNanos > LONG_WAIT_NANOS) {
+      statistics.countOutcome(LoadGenerator.SLOW_REPLY);
+    }
     if (!statistics.reachesFailedObject(call.command, reply)) {
       if (!hasReconnected && dueNanos - blockedUntilNanos >= 0) {
         statistics.recordUnaffected(latencyNanos);
@@ -266,7 +277,7 @@ final class ClientConnection {
             + command.arguments()
             + callIdField
             + '}';
-    var call = new Call(arrival, command, requestSuffix);
+    var call = new Call(arrival, command, environment.getTimeNanos(), requestSuffix);
     openCalls.add(call);
     sendAttempt(call);
   }

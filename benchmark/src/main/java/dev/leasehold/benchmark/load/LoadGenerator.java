@@ -34,6 +34,12 @@ public final class LoadGenerator implements AutoCloseable {
   /** Counts the times that a client tried another gateway because its own was silent. */
   public static final String SILENT_GATEWAY = "silent_gateway";
 
+  /** Counts the commands that waited over 5 s for their own player's earlier ones to end. */
+  public static final String SENT_LATE = "sent_late";
+
+  /** Counts the commands that ended over 5 s after they were created and could be sent. */
+  public static final String SLOW_REPLY = "slow_reply";
+
   /** Precedes the reason in the outcome of a refused command. */
   public static final String REFUSED_PREFIX = "refused:";
 

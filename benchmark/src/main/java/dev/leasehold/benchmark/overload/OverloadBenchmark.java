@@ -72,14 +72,18 @@ public final class OverloadBenchmark {
   private static final Duration USUAL_DURATION = Duration.ofSeconds(3);
   private static final Duration RECOVERY_DURATION = Duration.ofSeconds(8);
 
-  private record Phase(CommandStatistics statistics, LatencyTimeline timeline, Duration duration) {
+  /** {@code goodputs} has the commands that were answered in time in each whole second. */
+  private record Phase(
+      CommandStatistics statistics,
+      LatencyTimeline timeline,
+      Duration duration,
+      List<Long> goodputs) {
     double computeRate(long count) {
       return count * 1e3 / duration.toMillis();
     }
 
     double computeGoodput() {
-      return computeRate(
-          statistics.getOutcomeCounts().getOrDefault(LoadGenerator.ANSWERED_IN_TIME, 0L));
+      return computeRate(countAnsweredInTime(statistics));
     }
 
     List<LatencySummary> summarizeIntervals() {
@@ -179,6 +183,7 @@ public final class OverloadBenchmark {
                 after.summarizeIntervals(),
                 NormalLatency.computeNormalMillis(before.summarizeIntervals()))));
     progress.accept(rows.getLast().formatText() + "; " + overload.statistics().getOutcomeCounts());
+    progress.accept("Goodput by second: " + overload.goodputs());
     progress.accept(
         "Then p99 by half second: "
             + after.summarizeIntervals().stream()
@@ -191,8 +196,20 @@ public final class OverloadBenchmark {
     var timeline = new LatencyTimeline(System.nanoTime(), NormalLatency.INTERVAL);
     var statistics = new CommandStatistics(null, Set.of(), List.of(timeline));
     generator.setLoad(rate, burstFactor, statistics);
-    Polling.sleepFor(duration);
-    return new Phase(statistics, timeline, duration);
+    long startNanos = System.nanoTime();
+    List<Long> goodputs = new ArrayList<>();
+    long earlierCount = 0;
+    for (long second = 1; second <= duration.toSeconds(); second++) {
+      Polling.sleepUntil(startNanos + Duration.ofSeconds(second).toNanos());
+      goodputs.add(countAnsweredInTime(statistics) - earlierCount);
+      earlierCount += goodputs.getLast();
+    }
+    Polling.sleepUntil(startNanos + duration.toNanos());
+    return new Phase(statistics, timeline, duration, goodputs);
+  }
+
+  private static long countAnsweredInTime(CommandStatistics statistics) {
+    return statistics.getOutcomeCounts().getOrDefault(LoadGenerator.ANSWERED_IN_TIME, 0L);
   }
 
   private void verifyCount(OverloadPlayer player) {

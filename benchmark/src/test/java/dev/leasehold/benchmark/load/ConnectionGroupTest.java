@@ -39,6 +39,7 @@ class ConnectionGroupTest {
   private ConnectionGroup group;
   private int notExecutedCount;
   private int socketId;
+  private SimulatedClient.Mode mode = SimulatedClient.Mode.RESENDING;
 
   @BeforeEach
   void createGroup() throws Exception {
@@ -176,6 +177,30 @@ class ConnectionGroupTest {
         .startsWith("Subscriber at event 4");
   }
 
+  @Test
+  void tellsABacklogOfASequentialPlayerFromASlowReply() {
+    mode = SimulatedClient.Mode.SEQUENTIAL;
+    pool.answersPings = true;
+    sendCommand();
+    for (int millis = 100; millis <= 130_000; millis += 100) {
+      advanceTime(100);
+      if (millis % 1000 == 0) {
+        group.addArrivals(1);
+      }
+      if (millis % 1300 == 0) {
+        answerCall(pool.calls.getLast(), "\"result\":1");
+      }
+    }
+    assertThat(statistics.summarize(_ -> true).maxMillis()).isGreaterThan(30_000);
+    assertThat(statistics.getOutcomeCounts())
+        .containsKey(LoadGenerator.SENT_LATE)
+        .doesNotContainKey(LoadGenerator.SLOW_REPLY);
+
+    advanceTime(6000);
+    answerCall(pool.calls.getLast(), "\"result\":1");
+    assertThat(statistics.getOutcomeCounts()).containsEntry(LoadGenerator.SLOW_REPLY, 1L);
+  }
+
   private void sendCommand() {
     group.connectClients(List.of(new FakeClient()));
     clock.runPendingTasks();
@@ -216,7 +241,7 @@ class ConnectionGroupTest {
 
     @Override
     public Mode getMode() {
-      return Mode.RESENDING;
+      return mode;
     }
 
     @Override

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One object on this executor under one epoch. {@link ActivationDriver} runs it, and changes it
- * only through the transitions below and those of {@link ReleaseBinding}. An illegal one throws, which quarantines the object.
+ * only through the transitions below and those of {@link ReleaseBinding}. An illegal one throws,
+ * which quarantines the object.
  *
  * <pre>
  * lease      granted -> loaded -> discarded;  granted -> discarded
@@ -497,6 +498,7 @@ final class Activation extends ReleaseBinding {
   private IllegalStateException createTransitionError(String transition) {
     return new IllegalStateException(
         "%s cannot %s: epoch=%d, existence=%s, binding=%s, isLoaded=%b, isDiscarded=%b"
-            .formatted(objectId, transition, epoch, existence, getBinding(), isLoaded(), isDiscarded));
+            .formatted(
+                objectId, transition, epoch, existence, getBinding(), isLoaded(), isDiscarded));
   }
 }
