@@ -49,6 +49,7 @@ import picocli.CommandLine.Option;
       FeatureBenchCommand.class,
       PlotCommand.class,
       GeneratorCommand.class,
+      DataBenchCommand.class,
       StoreBenchCommand.class
     })
 public final class BenchCommand implements ExtensionCommand {
