@@ -3,6 +3,7 @@ package dev.leasehold.admin.data;
 import dev.leasehold.admin.PrivateFiles;
 import dev.leasehold.admin.client.AdminClient;
 import dev.leasehold.admin.client.AdminException;
+import dev.leasehold.admin.concurrent.OrderedTasks;
 import dev.leasehold.admin.concurrent.TaskGroup;
 import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.protocol.shard.ShardResponse;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -87,18 +89,21 @@ public final class BackupWriter {
 
   private static void copyEntries(WorldCut cut, int groupId, GroupFileWriter writer)
       throws IOException, InterruptedException {
-    byte[] afterKey = new byte[0];
-    while (true) {
-      ShardResponse.EntryPage page =
-          groupId == Frame.CONTROL_GROUP_ID
-              ? cut.readControlEntries(afterKey)
-              : cut.readEntries(groupId, afterKey);
-      if (page.entries().isEmpty()) {
-        return;
-      }
+    ShardResponse.EntryPage page = readEntries(cut, groupId, new byte[0]);
+    while (!page.entries().isEmpty()) {
+      byte[] afterKey = page.entries().getLast().key();
+      Future<ShardResponse.EntryPage> nextPage =
+          cut.readInBackground(() -> readEntries(cut, groupId, afterKey));
       page.entries().forEach(entry -> writer.addEntry(entry.key(), entry.value()));
-      afterKey = page.entries().getLast().key();
+      page = OrderedTasks.awaitResult(nextPage);
     }
+  }
+
+  private static ShardResponse.EntryPage readEntries(WorldCut cut, int groupId, byte[] afterKey)
+      throws IOException, InterruptedException {
+    return groupId == Frame.CONTROL_GROUP_ID
+        ? cut.readControlEntries(afterKey)
+        : cut.readEntries(groupId, afterKey);
   }
 
   /** Writes {@code backup} to the existing {@code directory}, with its manifest last. */

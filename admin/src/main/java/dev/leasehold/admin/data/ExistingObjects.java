@@ -149,10 +149,9 @@ final class ExistingObjects {
    */
   void checkQueues() throws IOException, InterruptedException {
     Map<String, String> digestsById = new LinkedHashMap<>();
-    for (String objectId : index.listObjectIds()) {
-      String digest = Objects.requireNonNull(index.findEntry(objectId)).line.originDigest();
-      if (digest != null) {
-        digestsById.put(objectId, digest);
+    for (Entry entry : index.getEntries()) {
+      if (entry.line.originDigest() != null) {
+        digestsById.put(entry.line.id(), entry.line.originDigest());
       }
     }
     SortedSet<String> conflictingIds = new ConcurrentSkipListSet<>();

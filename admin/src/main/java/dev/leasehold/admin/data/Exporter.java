@@ -4,21 +4,21 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.admin.client.AdminClient;
+import dev.leasehold.admin.concurrent.OrderedTasks;
 import dev.leasehold.object.audit.AssetAudit;
 import dev.leasehold.object.audit.AuditReport;
 import dev.leasehold.object.bulk.ObjectHistory;
 import dev.leasehold.object.bulk.ObjectLine;
 import dev.leasehold.object.bulk.ObjectLineWriter;
+import dev.leasehold.object.exchange.ExchangeAgent;
 import dev.leasehold.object.exchange.PreparedCall;
 import dev.leasehold.object.inventory.AssetLedger;
 import dev.leasehold.object.log.ObjectLog;
 import dev.leasehold.object.schedule.ObjectTimer;
 import dev.leasehold.object.schedule.Schedule;
 import dev.leasehold.protocol.asset.ObjectLeg;
-import dev.leasehold.protocol.codec.Codec;
 import dev.leasehold.protocol.codec.DecodingException;
 import dev.leasehold.protocol.release.RuntimeTypes;
-import dev.leasehold.protocol.shard.ObjectFlags;
 import dev.leasehold.protocol.shard.ObjectHeader;
 import dev.leasehold.protocol.shard.ObjectImage;
 import dev.leasehold.protocol.shard.Quarantine;
@@ -29,13 +29,13 @@ import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -45,11 +45,12 @@ import org.jspecify.annotations.Nullable;
  * inventory. The output does not depend on the shard count.
  */
 public final class Exporter {
-  private static final Codec<ObjectImage> IMAGE_CODEC = Codec.of(ObjectImage.class);
   private static final int HISTORY_PAGE_SIZE = 1_000;
 
-  /** An object whose custody is known only once the cut's open exchanges are settled. */
-  private record DeferredObject(Spool.Slice image, AssetLedger ledger, boolean existsInCut) {}
+  /** {@code line} is null unless the object's custody is independent of all others. */
+  private record DecodedObject(AuditedObject content, @Nullable Line line) {}
+
+  private record Line(String objectId, byte[] json, ObjectHistory history) {}
 
   private final OutputStream output;
   private final Spool spool;
@@ -57,18 +58,18 @@ public final class Exporter {
   private final long lastSkippedVersion;
   private final Progress progress;
   private final AssetAudit audit = new AssetAudit();
-  private final Map<String, DeferredObject> deferredObjects = new LinkedHashMap<>();
+  private final DeferredObjects deferredObjects;
   private final MessageDigest linesDigest = BackupManifest.createDigest();
   private final Map<String, ObjectHistory> unspooledHistories = new LinkedHashMap<>();
   private final List<Spool.Slice> historyPages = new ArrayList<>();
   private final List<RuntimeRecord> addedRecords = new ArrayList<>();
-  private final Set<RuntimeRecord> omittedRecords = new HashSet<>();
+  private final Set<RuntimeRecord> omittedRecords = ConcurrentHashMap.newKeySet();
   private boolean isFirstLine = true;
 
   /**
    * Whether an object that may end without a holder is deferred. Later ones must then follow it.
    */
-  private boolean defersAllObjects;
+  private volatile boolean defersAllObjects;
 
   private Exporter(
       OutputStream output,
@@ -80,6 +81,7 @@ public final class Exporter {
     this.allowsOpenWork = allowsOpenWork;
     this.output = output;
     this.spool = spool;
+    this.deferredObjects = new DeferredObjects(spool, audit);
     this.progress = new Progress(progressListener, "Exported", "objects");
   }
 
@@ -98,7 +100,12 @@ public final class Exporter {
       Exporter exporter =
           new Exporter(
               output, spool, allowsOpenWork, cut.getEventNumbering().offset(), progressListener);
-      exporter.mergeShards(cut);
+      Future<List<Spool.Slice>> recordPages =
+          cut.readInBackground(() -> RuntimeFile.spoolRecords(cut, spool));
+      try (var tasks = new OrderedTasks<>(exporter::decodeObject, exporter::addObject)) {
+        exporter.mergeShards(cut, tasks);
+        tasks.handleRemainingResults();
+      }
       AuditReport report = exporter.writeDeferredObjects();
       exporter.spoolHistories();
       RuntimeFile.writeContent(
@@ -108,13 +115,14 @@ public final class Exporter {
           exporter.addedRecords,
           exporter.omittedRecords,
           spool,
+          OrderedTasks.awaitResult(recordPages),
           exporter.historyPages,
           runtimeOutput);
       return report;
     }
   }
 
-  private void mergeShards(WorldCut cut) throws IOException, InterruptedException {
+  private void mergeShards(WorldCut cut, OrderedTasks<ObjectImage, DecodedObject> tasks) throws IOException, InterruptedException {
     PriorityQueue<WorldCut.ObjectCursor> cursors =
         new PriorityQueue<>(
             Comparator.comparing(WorldCut.ObjectCursor::getKey, Arrays::compareUnsigned));
@@ -130,114 +138,125 @@ public final class Exporter {
     }
     while (!cursors.isEmpty()) {
       WorldCut.ObjectCursor cursor = cursors.remove();
-      addAbsentSegments(segments, cursor.getKey());
-      addObject(segments.applyWrite(cursor.getKey(), cursor.getCurrent()));
+      addAbsentSegments(segments, cursor.getKey(), tasks);
+      ObjectImage image = segments.applyWrite(cursor.getKey(), cursor.getCurrent());
+      tasks.submitElement(image, image.countLogBytes());
       if (cursor.moveNext()) {
         cursors.add(cursor);
       }
     }
-    addAbsentSegments(segments, null);
+    addAbsentSegments(segments, null, tasks);
   }
 
-  private void addAbsentSegments(PendingSegments segments, byte @Nullable [] endKey)
-      throws IOException {
+  private static void addAbsentSegments(PendingSegments segments, byte @Nullable [] endKey, OrderedTasks<ObjectImage, DecodedObject> tasks)
+      throws IOException, InterruptedException {
     for (ObjectImage image = segments.takeSegmentBefore(endKey);
         image != null;
         image = segments.takeSegmentBefore(endKey)) {
-      addObject(image);
+      tasks.submitElement(image, image.countLogBytes());
     }
   }
 
-  private void addObject(ObjectImage image) throws IOException {
-    String objectId = image.header().objectId();
-    boolean exists = (image.header().flags() & ObjectFlags.EXISTS) != 0;
-    ObjectLog log = Auditor.loadLog(image);
-    AssetLedger ledger = log.getExchanges().getLedger();
-    String ambiguity = Auditor.addObject(audit, image.header(), log);
-    if (ambiguity != null) {
+  /** Runs on any thread. */
+  private DecodedObject decodeObject(ObjectImage image) throws IOException {
+    AuditedObject content = AuditedObject.decodeImage(image);
+    ExchangeAgent exchanges = content.log().getExchanges();
+    boolean hasLine =
+        content.exists()
+            && exchanges.getLedger().getHolder() == null
+            && !exchanges.hasOpenWork()
+            && !defersAllObjects;
+    return new DecodedObject(
+        content, hasLine ? formatLine(image.header(), content.log(), exchanges.getLedger()) : null);
+  }
+
+  private void addObject(DecodedObject object) throws IOException {
+    AuditedObject content = object.content();
+    int index = content.addTo(audit);
+    if (content.ambiguity() != null) {
+      String objectId = content.image().header().objectId();
       // The line has only one reading, so no release may lift this quarantine.
       addedRecords.add(
           new RuntimeRecord.QuarantinedId(
-              objectId, Quarantine.createManual(objectId + " " + ambiguity)));
+              objectId, Quarantine.createManual(objectId + " " + content.ambiguity())));
     }
-    if (!exists && !log.getExchanges().isLocked()) {
+    ExchangeAgent exchanges = content.log().getExchanges();
+    if (!content.exists() && !exchanges.isLocked()) {
       return;
     }
-    defersAllObjects |= ledger.getHolder() == null && log.getExchanges().hasOpenWork();
-    if (ledger.getHolder() == null && !defersAllObjects) {
-      writeLine(image.header(), log, ledger);
+    if (exchanges.getLedger().getHolder() == null && exchanges.hasOpenWork()) {
+      defersAllObjects = true;
+    }
+    if (object.line() == null || defersAllObjects) {
+      deferredObjects.addObject(index, content);
     } else {
-      deferredObjects.put(
-          objectId,
-          new DeferredObject(spool.appendValue(IMAGE_CODEC.encode(image)), ledger, exists));
+      writeLine(object.line());
     }
   }
 
-  private AuditReport writeDeferredObjects() throws IOException {
+  private AuditReport writeDeferredObjects() throws IOException, InterruptedException {
     AuditReport report = audit.createReport();
-    deferredObjects.forEach(
-        (objectId, object) -> {
-          if (object.existsInCut() && !audit.containsObject(objectId)) {
-            addedRecords.add(new RuntimeRecord.DestroyedId(objectId));
-          }
-        });
-    deferredObjects.keySet().removeIf(objectId -> !audit.containsObject(objectId));
-    deferredObjects.forEach((objectId, object) -> audit.updateHolder(objectId, object.ledger()));
-    List<DeferredObject> ordered = new ArrayList<>();
-    for (String item : audit.getListedItems()) {
-      DeferredObject object = deferredObjects.remove(item);
-      if (object != null) {
-        ordered.add(object);
-      }
+    for (String objectId : deferredObjects.listDestroyedIds()) {
+      addedRecords.add(new RuntimeRecord.DestroyedId(objectId));
     }
-    ordered.addAll(deferredObjects.values());
-    // The sort is stable, so each holder's items stay oldest first.
-    ordered.sort(Comparator.comparing(object -> Objects.toString(object.ledger().getHolder(), "")));
-    for (DeferredObject object : ordered) {
-      ObjectImage image = IMAGE_CODEC.decode(spool.readValue(object.image()));
-      ObjectLog log = ObjectLog.load(image.header().objectId(), image.log());
-      PreparedCall call = audit.findDecidedCall(image.header().objectId());
-      if (call != null) {
-        call.applyToCopy(log);
+    try (var tasks = new OrderedTasks<Integer, Line>(this::formatDeferredLine, this::writeLine)) {
+      for (int index : deferredObjects.sortByHolder()) {
+        tasks.submitElement(index, deferredObjects.countBytes(index));
       }
-      ObjectLeg.Restoration restoration = audit.findDecidedRestoration(image.header().objectId());
-      if (restoration != null) {
-        log.restoreContent(restoration);
-        omittedRecords.add(new RuntimeRecord.DestroyedId(restoration.item()));
-      }
-      writeLine(image.header(), log, object.ledger());
+      tasks.handleRemainingResults();
     }
     return report;
   }
 
-  private void writeLine(ObjectHeader header, ObjectLog log, AssetLedger ledger)
+  /** Runs on any thread. */
+  private Line formatDeferredLine(int index) throws IOException {
+    ObjectImage image = deferredObjects.readImage(index);
+    ObjectLog log = ObjectLog.load(image.header().objectId(), image.log());
+    PreparedCall call = audit.findDecidedCall(image.header().objectId());
+    if (call != null) {
+      call.applyToCopy(log);
+    }
+    ObjectLeg.Restoration restoration = audit.findDecidedRestoration(image.header().objectId());
+    if (restoration != null) {
+      log.restoreContent(restoration);
+      omittedRecords.add(new RuntimeRecord.DestroyedId(restoration.item()));
+    }
+    return formatLine(image.header(), log, deferredObjects.settleLedger(index, log));
+  }
+
+  private Line formatLine(ObjectHeader header, ObjectLog log, AssetLedger ledger)
       throws IOException {
     if (allowsOpenWork) {
       detachConnections(log.getSchedule());
     }
-    byte[] line;
+    byte[] json;
     try {
-      line =
-          ObjectLineWriter.formatLine(ObjectLine.describeObject(header, log, ledger, isFirstLine));
+      json = ObjectLineWriter.formatLine(ObjectLine.describeObject(header, log, ledger, /* isFirstLine= */ false));
     } catch (DecodingException error) {
       throw new IOException(
           "the state of " + header.objectId() + " cannot be decoded: " + error.getMessage(), error);
     }
-    if (line.length > LineReader.MAX_LINE_BYTES) {
-      throw new IOException(
-          "the line of %s has %d bytes, and an import accepts %d; use 'leasehold backup'"
-              .formatted(header.objectId(), line.length, LineReader.MAX_LINE_BYTES));
-    }
-    isFirstLine = false;
-    output.write(line);
-    LineReader.addToDigest(linesDigest, line);
     ObjectHistory history = ObjectHistory.of(log, ledger.getMoveRecords(), header.flags());
     // The settlement of an open exchange may have changed the state, inventory or balances.
-    unspooledHistories.put(
+    return new Line(
         header.objectId(),
+        json,
         ledger.hasAssetChanges() || log.getScript().hasStateDelta()
             ? history.addChange(lastSkippedVersion)
             : history);
+  }
+
+  private void writeLine(Line line) throws IOException {
+    byte[] json = isFirstLine ? ObjectLineWriter.markFirstLine(line.json()) : line.json();
+    if (json.length > LineReader.MAX_LINE_BYTES) {
+      throw new IOException(
+          "the line of %s has %d bytes, and an import accepts %d; use 'leasehold backup'"
+              .formatted(line.objectId(), json.length, LineReader.MAX_LINE_BYTES));
+    }
+    isFirstLine = false;
+    output.write(json);
+    LineReader.addToDigest(linesDigest, json);
+    unspooledHistories.put(line.objectId(), line.history());
     if (unspooledHistories.size() == HISTORY_PAGE_SIZE) {
       spoolHistories();
     }

@@ -3,9 +3,7 @@ package dev.leasehold.admin.data;
 import dev.leasehold.object.bulk.CheckedBatch;
 import dev.leasehold.object.bulk.ObjectHistory;
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,6 +34,11 @@ final class ImportIndex {
     @Nullable ObjectHistory history;
 
     Spool.@Nullable Slice spooledHistory;
+
+    /** Valid after {@link #assignStages}. */
+    List<Entry> inventory = List.of();
+
+    private @Nullable Entry holderEntry;
     private int unrankedItemCount;
 
     Entry(CheckedBatch.Line line, int lineBytes, String sourceName, long lineNumber) {
@@ -59,6 +62,11 @@ final class ImportIndex {
 
   private final Map<String, Entry> entries = new HashMap<>();
 
+  /** In file order, which is also their order in memory. */
+  private final List<Entry> orderedEntries = new ArrayList<>();
+
+  private List<String> sortedIds = List.of();
+
   /** The items of each holder in file order. A holder need not be in the file. */
   private final Map<String, List<Entry>> inventories = new LinkedHashMap<>();
 
@@ -69,6 +77,7 @@ final class ImportIndex {
       throw entry.createError(
           "duplicate id: " + entry.line.id() + " is also on line " + earlier.lineNumber);
     }
+    orderedEntries.add(entry);
     if (entry.line.holder() != null) {
       inventories.computeIfAbsent(entry.line.holder(), _ -> new ArrayList<>()).add(entry);
     }
@@ -78,8 +87,16 @@ final class ImportIndex {
     return entries.size();
   }
 
+  List<Entry> getEntries() {
+    return orderedEntries;
+  }
+
+  /** The IDs are sorted, so that a shard reads and writes adjacent rows of its storage. */
   List<String> listObjectIds() {
-    return List.copyOf(entries.keySet());
+    if (sortedIds.size() != size()) {
+      sortedIds = orderedEntries.parallelStream().map(entry -> entry.line.id()).sorted().toList();
+    }
+    return sortedIds;
   }
 
   @Nullable Entry findEntry(String objectId) {
@@ -103,27 +120,37 @@ final class ImportIndex {
    * cycle.
    */
   void assignStages() throws IOException {
-    Deque<Entry> ranked = new ArrayDeque<>();
-    for (Entry entry : entries.values()) {
-      entry.unrankedItemCount = getInventory(entry.line.id()).size();
-      if (entry.unrankedItemCount == 0 && entry.line.holder() != null) {
-        ranked.add(entry);
+    List<Entry> holders = new ArrayList<>();
+    inventories.forEach(
+        (holderId, items) -> {
+          Entry holder = entries.get(holderId);
+          if (holder != null) {
+            holders.add(holder);
+            holder.inventory = items;
+            holder.unrankedItemCount = items.size();
+            items.forEach(item -> item.holderEntry = holder);
+          }
+        });
+    for (Entry entry : orderedEntries) {
+      if (entry.inventory.isEmpty()) {
+        rankHolders(entry);
       }
     }
-    while (!ranked.isEmpty()) {
-      Entry item = ranked.remove();
-      Entry holder = entries.get(item.line.holder());
-      if (holder != null) {
-        holder.stage = Math.max(holder.stage, item.stage + 1);
-        if (--holder.unrankedItemCount == 0) {
-          ranked.add(holder);
-        }
+    for (Entry holder : holders) {
+      if (holder.unrankedItemCount > 0) {
+        throw holder.createError(
+            "containment cycle: " + holder.line.id() + " would contain itself");
       }
     }
-    for (String holderId : inventories.keySet()) {
-      Entry holder = entries.get(holderId);
-      if (holder != null && holder.unrankedItemCount > 0) {
-        throw holder.createError("containment cycle: " + holderId + " would contain itself");
+  }
+
+  /** Passes the final stage of {@code ranked} on to the holders whose last unranked item it is. */
+  private static void rankHolders(Entry ranked) {
+    for (Entry item = ranked; item.holderEntry != null; item = item.holderEntry) {
+      Entry holder = item.holderEntry;
+      holder.stage = Math.max(holder.stage, item.stage + 1);
+      if (--holder.unrankedItemCount > 0) {
+        return;
       }
     }
   }

@@ -178,19 +178,21 @@ public final class Importer {
   private void checkRecordSizes() throws IOException, InterruptedException {
     DataRoute.RecordLimits limits =
         client.sendRequest(DataRoute.READ_RECORD_LIMITS, new ShardResponse.Done());
-    for (CheckedLines batch : unwrittenBatches.values()) {
-      for (Entry entry : batch.entries()) {
-        String objectId = entry.line.id();
-        boolean isSentInParts =
-            LineConverter.isSentInParts(
-                entry.lineBytes, index.getInventory(objectId).stream().map(item -> item.line.id()));
-        int byteCount = isSentInParts ? entry.line.timerBytes() : entry.line.recordBytes();
-        long maxBytes = limits.getMaxBytes(objectId);
-        if (byteCount > maxBytes) {
-          throw entry.createError(
-              "%s needs a record of at least %d bytes; the store nodes' heaps allow %d. Give them larger heaps"
-                  .formatted(objectId, byteCount, maxBytes));
-        }
+    long lowestMaxBytes = Collections.min(limits.maxBytesByShard().values());
+    for (Entry entry : index.getEntries()) {
+      if (Math.max(entry.line.recordBytes(), entry.line.timerBytes()) <= lowestMaxBytes) {
+        continue;
+      }
+      String objectId = entry.line.id();
+      boolean isSentInParts =
+          LineConverter.isSentInParts(
+              entry.lineBytes, entry.inventory.stream().map(item -> item.line.id()));
+      int byteCount = isSentInParts ? entry.line.timerBytes() : entry.line.recordBytes();
+      long maxBytes = limits.getMaxBytes(objectId);
+      if (byteCount > maxBytes) {
+        throw entry.createError(
+            "%s needs a record of at least %d bytes; the store nodes' heaps allow %d. Give them larger heaps"
+                .formatted(objectId, byteCount, maxBytes));
       }
     }
   }
@@ -337,8 +339,7 @@ public final class Importer {
     Progress progress =
         new Progress(progressListener, "Imported", "of " + index.size() + " objects");
     Map<Integer, List<Entry>> laterStages =
-        unwrittenBatches.values().stream()
-            .flatMap(batch -> batch.entries().stream())
+        index.getEntries().stream()
             .filter(entry -> entry.stage > 0)
             .collect(
                 Collectors.groupingBy(entry -> entry.stage, TreeMap::new, Collectors.toList()));
@@ -438,7 +439,7 @@ public final class Importer {
   private ImportBatch.Line createBatchLine(Entry entry, byte[] json, Spool spool)
       throws IOException {
     List<ImportBatch.HeldItem> inventory = new ArrayList<>();
-    for (Entry item : index.getInventory(entry.line.id())) {
+    for (Entry item : entry.inventory) {
       inventory.add(new ImportBatch.HeldItem(item.line.id(), item.line.moveCount()));
     }
     ObjectHistory history =

@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
+import java.util.zip.Deflater;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipException;
@@ -58,6 +59,8 @@ public final class RuntimeFile {
   private static final int MAX_PAGE_BYTES = 64 << 20;
   private static final Codec<ShardRequest.ImportRuntimeRecords> PAGE_CODEC =
       DataRoute.IMPORT_RUNTIME_RECORDS.requestCodec();
+  private static final Codec<ShardResponse.RuntimeRecordPage> RECORD_PAGE_CODEC =
+      DataRoute.READ_RUNTIME_RECORDS.responseCodec();
   private static final Codec<DataRoute.DisabledMethods> METHODS_CODEC =
       DataRoute.READ_DISABLED_METHODS.responseCodec();
   private static final Codec<DataRoute.EventNumbering> NUMBERING_CODEC =
@@ -78,6 +81,13 @@ public final class RuntimeFile {
     static final Codec<HistoryPage> CODEC = Codec.of(HistoryPage.class);
   }
 
+  private static final class FastGzipStream extends GZIPOutputStream {
+    FastGzipStream(OutputStream output) throws IOException {
+      super(output, BUFFER_BYTES);
+      def.setLevel(Deflater.BEST_SPEED);
+    }
+  }
+
   interface PageHandler<T> {
     void handlePage(T page) throws IOException, InterruptedException;
   }
@@ -92,8 +102,23 @@ public final class RuntimeFile {
     return exportFile.resolveSibling(exportFile.getFileName() + ".runtime");
   }
 
+  /** Copies the pages of runtime records of all shards to {@code spool}. */
+  static List<Spool.Slice> spoolRecords(WorldCut cut, Spool spool)
+      throws IOException, InterruptedException {
+    List<Spool.Slice> slices = new ArrayList<>();
+    for (int shardId : cut.getShardMap().getShardIds()) {
+      byte[] lastKey = {};
+      do {
+        ShardResponse.RuntimeRecordPage page = cut.readRuntimeRecords(shardId, lastKey);
+        slices.add(spool.appendValue(RECORD_PAGE_CODEC.encode(page)));
+        lastKey = page.lastKey();
+      } while (lastKey.length > 0);
+    }
+    return slices;
+  }
+
   /**
-   * Leaves {@code output} open. {@code historyPages} are encoded {@link HistoryPage}s in {@code
+   * Leaves {@code output} open. {@code recordPages} are the result of {@link #spoolRecords}. {@code historyPages} are encoded {@link HistoryPage}s in {@code
    * spool}. {@code addedRecords} follow the records of {@code cut}, and so take precedence.
    */
   static void writeContent(
@@ -103,26 +128,23 @@ public final class RuntimeFile {
       List<RuntimeRecord> addedRecords,
       Set<RuntimeRecord> omittedRecords,
       Spool spool,
+      List<Spool.Slice> recordPages,
       List<Spool.Slice> historyPages,
       OutputStream output)
-      throws IOException, InterruptedException {
-    GZIPOutputStream compressed = new GZIPOutputStream(output, BUFFER_BYTES);
+      throws IOException {
+    GZIPOutputStream compressed = new FastGzipStream(output);
     DataOutputStream data = new DataOutputStream(compressed);
     data.write(HEADER);
     data.write(linesDigest);
     Set<CallIdPeriod> expiredPeriods = new LinkedHashSet<>();
-    for (int shardId : cut.getShardMap().getShardIds()) {
-      byte[] lastKey = {};
-      do {
-        ShardResponse.RuntimeRecordPage page = cut.readRuntimeRecords(shardId, lastKey);
-        List<RuntimeRecord> records =
-            page.records().stream().filter(record -> !omittedRecords.contains(record)).toList();
-        if (!records.isEmpty()) {
-          writePage(data, PAGE_CODEC.encode(new ShardRequest.ImportRuntimeRecords(records)));
-        }
-        expiredPeriods.addAll(page.expiredPeriods());
-        lastKey = page.lastKey();
-      } while (lastKey.length > 0);
+    for (Spool.Slice slice : recordPages) {
+      ShardResponse.RuntimeRecordPage page = RECORD_PAGE_CODEC.decode(spool.readValue(slice));
+      List<RuntimeRecord> records =
+          page.records().stream().filter(record -> !omittedRecords.contains(record)).toList();
+      if (!records.isEmpty()) {
+        writePage(data, PAGE_CODEC.encode(new ShardRequest.ImportRuntimeRecords(records)));
+      }
+      expiredPeriods.addAll(page.expiredPeriods());
     }
     for (RuntimeRecord record : addedRecords) {
       writePage(data, PAGE_CODEC.encode(new ShardRequest.ImportRuntimeRecords(List.of(record))));

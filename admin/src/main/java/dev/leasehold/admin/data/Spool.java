@@ -6,7 +6,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * A private temporary file of values that are written out in another order than they arrive.
@@ -16,7 +15,8 @@ final class Spool implements AutoCloseable {
   record Slice(long offset, int length) {}
 
   private final FileChannel file;
-  private final AtomicLong size = new AtomicLong();
+  private final ByteBuffer unwritten = ByteBuffer.allocate(1 << 18);
+  private volatile long writtenBytes;
 
   Spool() throws IOException {
     file =
@@ -27,16 +27,32 @@ final class Spool implements AutoCloseable {
             StandardOpenOption.DELETE_ON_CLOSE);
   }
 
-  Slice appendValue(byte[] value) throws IOException {
-    long offset = size.getAndAdd(value.length);
-    ByteBuffer buffer = ByteBuffer.wrap(value);
-    while (buffer.hasRemaining()) {
-      file.write(buffer, offset + buffer.position());
+  synchronized Slice appendValue(byte[] value) throws IOException {
+    Slice slice = new Slice(writtenBytes + unwritten.position(), value.length);
+    for (int offset = 0; offset < value.length; ) {
+      int length = Math.min(value.length - offset, unwritten.remaining());
+      unwritten.put(value, offset, length);
+      offset += length;
+      if (!unwritten.hasRemaining()) {
+        flushBuffer();
+      }
     }
-    return new Slice(offset, value.length);
+    return slice;
+  }
+
+  private synchronized void flushBuffer() throws IOException {
+    unwritten.flip();
+    while (unwritten.hasRemaining()) {
+      file.write(unwritten);
+    }
+    writtenBytes = writtenBytes + unwritten.limit();
+    unwritten.clear();
   }
 
   byte[] readValue(Slice slice) throws IOException {
+    if (slice.offset() + slice.length() > writtenBytes) {
+      flushBuffer();
+    }
     byte[] value = new byte[slice.length()];
     ByteBuffer buffer = ByteBuffer.wrap(value);
     while (buffer.hasRemaining()) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.admin.client.AdminClient;
 import dev.leasehold.admin.client.AdminException;
+import dev.leasehold.admin.concurrent.OrderedTasks;
 import dev.leasehold.admin.concurrent.TaskGroup;
 import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.shard.Frame;
@@ -14,7 +15,7 @@ import java.io.IOException;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -62,17 +63,7 @@ final class WorldCut implements AutoCloseable {
     }
 
     private List<ObjectImage> takePage() throws IOException, InterruptedException {
-      List<ObjectImage> objects;
-      try {
-        objects = nextPage.get().objects();
-      } catch (ExecutionException error) {
-        switch (error.getCause()) {
-          case IOException cause -> throw cause;
-          case RuntimeException cause -> throw cause;
-          case Error cause -> throw cause;
-          case null, default -> throw new IOException("cannot read shard " + shardId, error);
-        }
-      }
+      List<ObjectImage> objects = OrderedTasks.awaitResult(nextPage).objects();
       if (!objects.isEmpty()) {
         byte[] lastKey = objects.getLast().header().objectId().getBytes(UTF_8);
         nextPage = readers.submit(() -> readPage(lastKey));
@@ -189,6 +180,11 @@ final class WorldCut implements AutoCloseable {
           "release %d replaced release %d while the cut was taken"
               .formatted(number, cut.activeRelease()));
     }
+  }
+
+  /** Runs {@code task} on a thread of its own, which {@link #close} interrupts. */
+  <T> Future<T> readInBackground(Callable<T> task) {
+    return readers.submit(task);
   }
 
   /** Runs {@code task} for all shards in parallel. */

@@ -6,15 +6,16 @@ import dev.leasehold.object.exchange.ExchangeAgent;
 import dev.leasehold.object.exchange.PreparedCall;
 import dev.leasehold.object.inventory.AssetLedger;
 import dev.leasehold.protocol.asset.ObjectLeg;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -26,15 +27,19 @@ import org.jspecify.annotations.Nullable;
 public final class AssetAudit {
   public static final int MAX_LISTED_VIOLATION_COUNT = 1_000;
 
-  private record Position(String holder, long moveCount) {}
+  private record Position(int item, int holder, long moveCount) {}
 
-  private final Set<String> existingObjects = new HashSet<>();
+  private final IdTable ids = new IdTable();
+  private final BitSet existingObjects = new BitSet();
 
   /** Where each item says that it is. */
-  private final Map<String, Position> itemPositions = new LinkedHashMap<>();
+  private final ItemPositions itemPositions = new ItemPositions();
 
-  /** Where inventories say that each item is, in each holder's order. */
-  private final Map<String, Position> listedPositions = new LinkedHashMap<>();
+  /** Where inventories say that each item is. */
+  private final ItemPositions listedPositions = new ItemPositions();
+
+  /** The items of {@link #listedPositions}, in each holder's order. */
+  private final IntArrayList listedItems = new IntArrayList();
 
   private final Map<String, ExchangeAgent> openAgents = new LinkedHashMap<>();
   private final Map<String, PreparedCall> decidedCalls = new HashMap<>();
@@ -43,69 +48,76 @@ public final class AssetAudit {
   private final List<Violation> violations = new ArrayList<>();
   private long violationCount;
 
-  /** Adds one object. A destroyed one matters too, because its destruction may be unsettled. */
-  public void addObject(String objectId, boolean exists, ExchangeAgent agent) {
+  /**
+   * Adds one object, and returns its index in {@link #getIds}. A destroyed one matters too, because
+   * its destruction may be unsettled.
+   */
+  public int addObject(String objectId, boolean exists, ExchangeAgent agent) {
+    int index = ids.addId(objectId);
     AssetLedger ledger = agent.getLedger();
     if (exists) {
-      addExistingObject(objectId, ledger);
+      addExistingObject(index, ledger);
     }
     if (agent.hasOpenWork()) {
       openAgents.put(objectId, agent);
     } else {
-      addHoldings(objectId, ledger);
+      addHoldings(index, ledger);
     }
+    return index;
   }
 
   /** Settles the open exchanges in the added agents, and checks the result. */
   public AuditReport createReport() {
     int openExchangeCount = settleOpenExchanges();
-    listedPositions.forEach(this::checkListedItem);
-    itemPositions.forEach(
-        (item, position) -> {
-          if (!existingObjects.contains(position.holder())) {
-            addViolation(
-                "missing_holder",
-                item,
-                "names " + position.holder() + " as its holder, which does not exist");
-          } else if (!listedPositions.containsKey(item)) {
-            addViolation(
-                "lost_item",
-                item,
-                "names " + position.holder() + " as its holder, but is in no inventory");
-          }
-        });
+    listedItems.forEach(this::checkListedItem);
+    long itemCount = 0;
+    for (int item = IdTable.NONE + 1; item < ids.getEndIndex(); item++) {
+      if (itemPositions.containsItem(item)) {
+        itemCount++;
+        checkHeldItem(item);
+      }
+    }
     checkCycles();
     return new AuditReport(
         violationCount == 0,
-        existingObjects.size(),
-        itemPositions.size(),
+        existingObjects.cardinality(),
+        itemCount,
         openExchangeCount,
         totals,
         violationCount,
         violations);
   }
 
-  /**
-   * Returns the held items, those of each holder oldest first. Valid after {@link #createReport}.
-   */
-  public Set<String> getListedItems() {
-    return listedPositions.keySet();
+  /** Returns the table of the objects' indexes. */
+  public IdTable getIds() {
+    return ids;
   }
 
   /**
-   * Gives {@code custody} the holder that {@code item} has after settlement. Valid after {@link
-   * #createReport}.
+   * Returns the held items, those of each holder oldest first. Valid after {@link #createReport}.
    */
-  public void updateHolder(String item, AssetLedger ledger) {
-    Position position = itemPositions.get(item);
-    if (position != null) {
-      ledger.setInitialHolder(position.holder(), position.moveCount());
+  public IntList getListedItems() {
+    return listedItems;
+  }
+
+  /**
+   * Returns the holder that {@code item} has after settlement, or {@link IdTable#NONE}. Valid after
+   * {@link #createReport}.
+   */
+  public int getHolder(int item) {
+    return itemPositions.getHolder(item);
+  }
+
+  /** Gives {@code ledger} the result of {@link #getHolder}, if there is one. */
+  public void updateHolder(int item, AssetLedger ledger) {
+    if (itemPositions.containsItem(item)) {
+      ledger.setInitialHolder(ids.getId(getHolder(item)), itemPositions.getMoveCount(item));
     }
   }
 
   /** Returns whether the object exists after settlement. Valid after {@link #createReport}. */
-  public boolean containsObject(String objectId) {
-    return existingObjects.contains(objectId);
+  public boolean containsObject(int index) {
+    return existingObjects.get(index);
   }
 
   /**
@@ -121,30 +133,30 @@ public final class AssetAudit {
     return decidedRestorations.get(objectId);
   }
 
-  private void addExistingObject(String objectId, AssetLedger ledger) {
-    existingObjects.add(objectId);
+  private void addExistingObject(int index, AssetLedger ledger) {
+    existingObjects.set(index);
     String holder = ledger.getHolder();
     if (holder != null) {
-      itemPositions.put(objectId, new Position(holder, ledger.getMoveCount()));
+      itemPositions.setPosition(index, ids.addId(holder), ledger.getMoveCount());
     }
   }
 
   private int settleOpenExchanges() {
     Map<String, Position> arrivingItems = new LinkedHashMap<>();
-    List<Map.Entry<String, Position>> movedItems = new ArrayList<>();
+    List<Position> movedItems = new ArrayList<>();
     int exchangeCount =
         CutSettlement.settleExchanges(
             openAgents,
             new CutSettlement.Listener() {
               @Override
               public void onItemMoved(String item, String holder, long moveCount) {
-                movedItems.add(Map.entry(item, new Position(holder, moveCount)));
+                movedItems.add(new Position(ids.addId(item), ids.addId(holder), moveCount));
               }
 
               @Override
               public void onItemArriving(String item, String holder, long moveCount) {
-                Position position = new Position(holder, moveCount);
-                if (position.equals(itemPositions.get(item))) {
+                Position position = new Position(ids.addId(item), ids.addId(holder), moveCount);
+                if (itemPositions.hasPosition(position.item(), position.holder(), moveCount)) {
                   arrivingItems.put(item, position);
                 }
               }
@@ -161,35 +173,48 @@ public final class AssetAudit {
 
               @Override
               public void onExistenceChanged(String objectId, boolean exists) {
+                int index = ids.addId(objectId);
                 if (exists) {
                   addExistingObject(
-                      objectId, Objects.requireNonNull(openAgents.get(objectId)).getLedger());
+                      index, Objects.requireNonNull(openAgents.get(objectId)).getLedger());
                 } else {
-                  existingObjects.remove(objectId);
-                  itemPositions.remove(objectId);
+                  existingObjects.clear(index);
+                  itemPositions.setPosition(index, IdTable.NONE, 0);
                 }
               }
             });
-    for (Map.Entry<String, Position> moved : movedItems) {
-      itemPositions.computeIfPresent(
-          moved.getKey(),
-          (_, known) ->
-              moved.getValue().moveCount() > known.moveCount() ? moved.getValue() : known);
+    for (Position moved : movedItems) {
+      if (itemPositions.containsItem(moved.item())
+          && moved.moveCount() > itemPositions.getMoveCount(moved.item())) {
+        itemPositions.setPosition(moved.item(), moved.holder(), moved.moveCount());
+      }
     }
-    openAgents.forEach((objectId, agent) -> addHoldings(objectId, agent.getLedger()));
-    arrivingItems.forEach(listedPositions::putIfAbsent);
+    openAgents.forEach((objectId, agent) -> addHoldings(ids.addId(objectId), agent.getLedger()));
+    for (Position arriving : arrivingItems.values()) {
+      tryListItem(arriving.item(), arriving.holder(), arriving.moveCount());
+    }
     return exchangeCount;
   }
 
-  private void addHoldings(String holder, AssetLedger ledger) {
-    for (String item : ledger.listItems(null, 0, Integer.MAX_VALUE)) {
-      Position other =
-          listedPositions.putIfAbsent(item, new Position(holder, ledger.getItemMoveCount(item)));
-      if (other != null) {
+  /** Returns false if an inventory already lists {@code item}. */
+  private boolean tryListItem(int item, int holder, long moveCount) {
+    if (listedPositions.containsItem(item)) {
+      return false;
+    }
+    listedPositions.setPosition(item, holder, moveCount);
+    listedItems.add(item);
+    return true;
+  }
+
+  private void addHoldings(int holder, AssetLedger ledger) {
+    for (String itemId : ledger.listItems(null, 0, Integer.MAX_VALUE)) {
+      int item = ids.addId(itemId);
+      if (!tryListItem(item, holder, ledger.getItemMoveCount(itemId))) {
         addViolation(
             "duplicate_item",
-            item,
-            "is in the inventories of both " + other.holder() + " and " + holder);
+            itemId,
+            "is in the inventories of both %s and %s"
+                .formatted(ids.getId(listedPositions.getHolder(item)), ids.getId(holder)));
       }
     }
     ledger
@@ -198,47 +223,57 @@ public final class AssetAudit {
             (currency, amount) -> {
               totals.merge(currency, BigInteger.valueOf(amount), BigInteger::add);
               if (amount < 0 || amount > AssetLedger.MAX_BALANCE) {
-                addViolation("invalid_balance", holder, "has " + amount + " " + currency);
+                addViolation("invalid_balance", ids.getId(holder), "has " + amount + " " + currency);
               }
             });
   }
 
-  private void checkListedItem(String item, Position listed) {
-    Position actual = itemPositions.get(item);
-    String prefix = "is in the inventory of " + listed.holder();
-    if (!existingObjects.contains(item)) {
-      addViolation("missing_item", item, prefix + ", but does not exist");
-    } else if (actual == null) {
-      addViolation("wrong_holder", item, prefix + ", but has no holder");
-    } else if (!actual.equals(listed)) {
+  private void checkListedItem(int item) {
+    int holder = listedPositions.getHolder(item);
+    long moveCount = listedPositions.getMoveCount(item);
+    if (itemPositions.hasPosition(item, holder, moveCount)) {
+      return;
+    }
+    String itemId = ids.getId(item);
+    String prefix = "is in the inventory of " + ids.getId(holder);
+    if (!existingObjects.get(item)) {
+      addViolation("missing_item", itemId, prefix + ", but does not exist");
+    } else if (!itemPositions.containsItem(item)) {
+      addViolation("wrong_holder", itemId, prefix + ", but has no holder");
+    } else {
       addViolation(
           "wrong_holder",
-          item,
-          prefix
-              + " after move "
-              + listed.moveCount()
-              + ", but names "
-              + actual.holder()
-              + " as its holder after move "
-              + actual.moveCount());
+          itemId,
+          "%s after move %s, but names %s as its holder after move %s"
+              .formatted(
+                  prefix, moveCount, ids.getId(getHolder(item)), itemPositions.getMoveCount(item)));
+    }
+  }
+
+  private void checkHeldItem(int item) {
+    boolean hasHolder = existingObjects.get(getHolder(item));
+    if (!hasHolder || !listedPositions.containsItem(item)) {
+      addViolation(
+          hasHolder ? "lost_item" : "missing_holder",
+          ids.getId(item),
+          "names %s as its holder, %s"
+              .formatted(
+                  ids.getId(getHolder(item)),
+                  hasHolder ? "but is in no inventory" : "which does not exist"));
     }
   }
 
   private void checkCycles() {
-    Map<String, String> firstVisitors = new HashMap<>();
-    for (String start : itemPositions.keySet()) {
-      String node = start;
-      for (Position position = itemPositions.get(node);
-          position != null;
-          position = itemPositions.get(node)) {
-        String firstVisitor = firstVisitors.putIfAbsent(node, start);
-        if (firstVisitor != null) {
-          if (firstVisitor.equals(start)) {
-            addViolation("containment_cycle", node, "contains itself");
+    int[] firstVisitors = new int[ids.getEndIndex()];
+    for (int start = IdTable.NONE + 1; start < firstVisitors.length; start++) {
+      for (int node = start; itemPositions.containsItem(node); node = getHolder(node)) {
+        if (firstVisitors[node] != IdTable.NONE) {
+          if (firstVisitors[node] == start) {
+            addViolation("containment_cycle", ids.getId(node), "contains itself");
           }
           break;
         }
-        node = position.holder();
+        firstVisitors[node] = start;
       }
     }
   }

@@ -7,12 +7,14 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import dev.leasehold.object.schedule.ObjectTimer;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 
 /** Formats one line of an export file. Fields with their default value are left out. */
 public final class ObjectLineWriter {
   private static final JsonFactory JSON = new JsonFactory();
+  private static final byte[] FIRST_LINE_END = ",\"needsRuntimeFile\":true}\n".getBytes(UTF_8);
 
   private ObjectLineWriter() {}
 
@@ -46,13 +48,19 @@ public final class ObjectLineWriter {
       if (!line.timers().isEmpty()) {
         writeTimers(json, line.timers());
       }
-      if (line.needsRuntimeFile()) {
-        json.writeBooleanField("needsRuntimeFile", true);
-      }
       json.writeEndObject();
       json.writeRaw('\n');
     }
-    return output.toByteArray();
+    return line.needsRuntimeFile() ? markFirstLine(output.toByteArray()) : output.toByteArray();
+  }
+
+  /** Returns {@code line}, a result of {@link #formatLine}, with {@code needsRuntimeFile}. */
+  public static byte[] markFirstLine(byte[] line) {
+    int fieldsLength = line.length - "}\n".length();
+    return ByteBuffer.allocate(fieldsLength + FIRST_LINE_END.length)
+        .put(line, 0, fieldsLength)
+        .put(FIRST_LINE_END)
+        .array();
   }
 
   private static void writeTimers(JsonGenerator json, List<ObjectTimer> timers) throws IOException {
