@@ -52,7 +52,8 @@ public final class OrderedTasks<T, R> implements AutoCloseable {
         case IOException cause -> throw cause;
         case RuntimeException cause -> throw cause;
         case Error cause -> throw cause;
-        case null, default -> throw new IOException("a task failed with " + error.getCause(), error);
+        case null, default ->
+            throw new IOException("a task failed with " + error.getCause(), error);
       }
     }
   }

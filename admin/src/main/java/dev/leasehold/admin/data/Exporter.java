@@ -122,7 +122,8 @@ public final class Exporter {
     }
   }
 
-  private void mergeShards(WorldCut cut, OrderedTasks<ObjectImage, DecodedObject> tasks) throws IOException, InterruptedException {
+  private void mergeShards(WorldCut cut, OrderedTasks<ObjectImage, DecodedObject> tasks)
+      throws IOException, InterruptedException {
     PriorityQueue<WorldCut.ObjectCursor> cursors =
         new PriorityQueue<>(
             Comparator.comparing(WorldCut.ObjectCursor::getKey, Arrays::compareUnsigned));
@@ -148,7 +149,10 @@ public final class Exporter {
     addAbsentSegments(segments, null, tasks);
   }
 
-  private static void addAbsentSegments(PendingSegments segments, byte @Nullable [] endKey, OrderedTasks<ObjectImage, DecodedObject> tasks)
+  private static void addAbsentSegments(
+      PendingSegments segments,
+      byte @Nullable [] endKey,
+      OrderedTasks<ObjectImage, DecodedObject> tasks)
       throws IOException, InterruptedException {
     for (ObjectImage image = segments.takeSegmentBefore(endKey);
         image != null;
@@ -231,7 +235,9 @@ public final class Exporter {
     }
     byte[] json;
     try {
-      json = ObjectLineWriter.formatLine(ObjectLine.describeObject(header, log, ledger, /* isFirstLine= */ false));
+      json =
+          ObjectLineWriter.formatLine(
+              ObjectLine.describeObject(header, log, ledger, /* isFirstLine= */ false));
     } catch (DecodingException error) {
       throw new IOException(
           "the state of " + header.objectId() + " cannot be decoded: " + error.getMessage(), error);

@@ -118,8 +118,9 @@ public final class RuntimeFile {
   }
 
   /**
-   * Leaves {@code output} open. {@code recordPages} are the result of {@link #spoolRecords}. {@code historyPages} are encoded {@link HistoryPage}s in {@code
-   * spool}. {@code addedRecords} follow the records of {@code cut}, and so take precedence.
+   * Leaves {@code output} open. {@code recordPages} are the result of {@link #spoolRecords}. {@code
+   * historyPages} are encoded {@link HistoryPage}s in {@code spool}. {@code addedRecords} follow
+   * the records of {@code cut}, and so take precedence.
    */
   static void writeContent(
       byte[] linesDigest,

@@ -38,6 +38,8 @@ public final class DataBenchmark {
   }
 
   /**
+   * What to measure.
+   *
    * @param launcher the {@code bin/leasehold} to measure
    * @param clusterArguments the options with which its commands select the cluster
    * @param directory an empty directory for the files
@@ -83,7 +85,8 @@ public final class DataBenchmark {
     long checksum = DataSet.computeChecksum(input);
     DataLimits limits = DataLimits.measureLimits(input);
 
-    long storeCount = cluster.getRunningNodes().stream().filter(TargetCluster.Node::isStore).count();
+    long storeCount =
+        cluster.getRunningNodes().stream().filter(TargetCluster.Node::isStore).count();
     int copyCount = cluster.isLocal() ? Math.clamp(storeCount, 1, 3) : 1;
     JsonNode imported =
         timeCommand("import", limits.computeSeconds(copyCount), selectCluster("import", input));
@@ -200,7 +203,8 @@ public final class DataBenchmark {
     command.addAll(arguments);
     command.add("--json");
     Path outputFile = directory.resolve("output.json");
-    Path errorFile = directory.resolve(name.toLowerCase(Locale.ROOT).replaceAll("\\W+", "-") + ".log");
+    Path errorFile =
+        directory.resolve(name.toLowerCase(Locale.ROOT).replaceAll("\\W+", "-") + ".log");
     var builder =
         new ProcessBuilder(command)
             .redirectOutput(outputFile.toFile())

@@ -48,7 +48,9 @@ record DataLimits(double parseSeconds, double writeSeconds) {
     }
   }
 
-  /** Returns the limit of a command that reads the data once and writes {@code copyCount} copies. */
+  /**
+   * Returns the limit of a command that reads the data once and writes {@code copyCount} copies.
+   */
   double computeSeconds(int copyCount) {
     return Math.max(parseSeconds, copyCount * writeSeconds);
   }

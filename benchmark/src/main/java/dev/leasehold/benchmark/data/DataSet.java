@@ -70,7 +70,8 @@ public record DataSet(int objectCount, int stateBytes) {
 
   String formatId(int index) {
     int indexInGroup = index % GROUP_SIZE;
-    String type = indexInGroup == 0 ? "player/" : indexInGroup < FIRST_ITEM_INDEX ? "orc/" : "item/";
+    String type =
+        indexInGroup == 0 ? "player/" : indexInGroup < FIRST_ITEM_INDEX ? "orc/" : "item/";
     // An odd multiplier permutes the integers.
     return type + Integer.toHexString(index * 0x9E3779B1);
   }

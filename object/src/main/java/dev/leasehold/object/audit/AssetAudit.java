@@ -223,7 +223,8 @@ public final class AssetAudit {
             (currency, amount) -> {
               totals.merge(currency, BigInteger.valueOf(amount), BigInteger::add);
               if (amount < 0 || amount > AssetLedger.MAX_BALANCE) {
-                addViolation("invalid_balance", ids.getId(holder), "has " + amount + " " + currency);
+                addViolation(
+                    "invalid_balance", ids.getId(holder), "has " + amount + " " + currency);
               }
             });
   }

@@ -57,20 +57,19 @@ class UnsavedBudgetTest {
   }
 
   private static ShardContext createContext() {
-    return
-        new ShardContext(
-            0,
-            ShardMap.createUniform(ReplicaPair.SHARD_COUNT, false),
-            null,
-            Runnable::run,
-            null,
-            null,
-            () -> HEAP_BYTES,
-            () -> false,
-            () -> Long.MAX_VALUE,
-            () -> false,
-            new OutputBudget(HEAP_BYTES),
-            InputBudget.createUnlimited(),
-            () -> QueueLevel.SHORT);
+    return new ShardContext(
+        0,
+        ShardMap.createUniform(ReplicaPair.SHARD_COUNT, false),
+        null,
+        Runnable::run,
+        null,
+        null,
+        () -> HEAP_BYTES,
+        () -> false,
+        () -> Long.MAX_VALUE,
+        () -> false,
+        new OutputBudget(HEAP_BYTES),
+        InputBudget.createUnlimited(),
+        () -> QueueLevel.SHORT);
   }
 }
