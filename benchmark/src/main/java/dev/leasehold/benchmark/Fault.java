@@ -32,6 +32,10 @@ public enum Fault {
   GATEWAY_KILL(true),
   /** SIGKILL for all nodes in the zone, one of three, of the node that leads the most shards. */
   ZONE_KILL(true),
+  /** The zone with two of five store nodes is killed, and stays down while two leaders restart. */
+  ZONE_AND_STORE_KILL(true),
+  /** SIGKILL for a majority of the last shard's replicas. */
+  SHARD_OUTAGE(true),
   /** As many new workers as there are. They stay. */
   SCALE_OUT(true),
   /** SIGTERM for half of the workers at once, which start again at the end of the phase. */
@@ -60,6 +64,11 @@ public enum Fault {
   /** Returns whether the fault needs a local cluster. */
   public boolean sendsSignals() {
     return sendsSignals;
+  }
+
+  /** Returns whether the nodes must be started with zones. */
+  public boolean needsZones() {
+    return this == ZONE_KILL || this == ZONE_AND_STORE_KILL;
   }
 
   /** Returns the name used on the command line, such as "worker-kill". */

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.admin.cluster.LocalCluster;
 import dev.leasehold.benchmark.access.TargetCluster;
 import dev.leasehold.benchmark.access.TargetCluster.Node;
+import dev.leasehold.benchmark.load.CommandSender;
 import dev.leasehold.benchmark.load.Parallel;
 import dev.leasehold.benchmark.load.RecoveryMeter;
 import dev.leasehold.benchmark.load.Violations;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -217,6 +219,18 @@ final class FaultInjector {
       prober.sendProbes(meter);
       prober.awaitAcknowledgements();
     }
+  }
+
+  /** Connects a load for a sample of the ticking objects that match {@code filter}. */
+  ProbeLoad createProbeLoad(Predicate<String> filter) throws IOException {
+    return new ProbeLoad(
+        new CommandSender(
+            cluster::getGatewayUrls,
+            cluster.getApi().getToken(),
+            cluster.getAuthorityFile(),
+            violations),
+        sampleObjects().stream().filter(filter).toList(),
+        probeCounts);
   }
 
   /** Checks that no acknowledged probe was lost or repeated. */

@@ -143,6 +143,10 @@ record PhaseSchedule(
               fault,
               Zones.listNodesInZoneOf(cluster.getLocalCluster(), injector.selectLeader()),
               Failure.KILL);
+      case ZONE_AND_STORE_KILL ->
+          runRepair(fault.toString(), options.repairDuration(), createOutagePhases().runZoneAndStoreKill());
+      case SHARD_OUTAGE ->
+          runRepair(fault.toString(), options.repairDuration(), createOutagePhases().runShardOutage());
       case SCALE_OUT ->
           runFault(
               fault,
@@ -180,6 +184,10 @@ record PhaseSchedule(
         runRepair(fault.toString(), options.repairDuration(), PhasePlan.NONE);
       }
     }
+  }
+
+  private OutagePhases createOutagePhases() {
+    return new OutagePhases(cluster, injector, runner, getRate(), options.faultDuration(), progress);
   }
 
   private void throttleNode(Fault fault, String nodeName) throws IOException, InterruptedException {

@@ -53,7 +53,8 @@ final class Prober implements AutoCloseable {
     List<URI> targetUrls = targetNodes.stream().map(TargetCluster.Node::url).toList();
     replyTimesNanos = new long[objects.size()];
     openProbes = new CountDownLatch(objects.size());
-    probes = objects.stream().map(object -> createProbe(object, lastCounts)).toList();
+    probes =
+        objects.stream().map(object -> createProbe(object, lastCounts, this::recordReply)).toList();
     sender =
         new CommandSender(
             () ->
@@ -89,7 +90,17 @@ final class Prober implements AutoCloseable {
     requireNonNull(meter).recordProbes(replyTimesNanos, sender.getMaxDelayNanos());
   }
 
-  private Command createProbe(String object, Map<String, Long> lastCounts) {
+  private void recordReply() {
+    int replyIndex = replyCount.getAndIncrement();
+    replyTimesNanos[replyIndex] = System.nanoTime();
+    if (replyIndex == replyTimesNanos.length - 1) {
+      requireNonNull(meter).markAvailable("writes", replyTimesNanos[replyIndex]);
+    }
+    openProbes.countDown();
+  }
+
+  /** Returns a write whose result is checked against {@code lastCounts}, and stored in it. */
+  static Command createProbe(String object, Map<String, Long> lastCounts, Runnable replyListener) {
     return new Command(
         object,
         "probe",
@@ -99,12 +110,7 @@ final class Prober implements AutoCloseable {
         Set.of(),
         result -> {
           Long lastCount = lastCounts.put(object, result.longValue());
-          int replyIndex = replyCount.getAndIncrement();
-          replyTimesNanos[replyIndex] = System.nanoTime();
-          if (replyIndex == replyTimesNanos.length - 1) {
-            requireNonNull(meter).markAvailable("writes", replyTimesNanos[replyIndex]);
-          }
-          openProbes.countDown();
+          replyListener.run();
           return lastCount == null ? result.longValue() > 0 : result.longValue() == lastCount + 1;
         },
         /* onNotExecuted= */ null);

@@ -220,7 +220,7 @@ public final class WorldBenchmark {
 
   /** Refuses a fault that would leave the cluster without a role, before the import. */
   private void requireSurvivors(Fault fault) {
-    if (fault != Fault.GATEWAY_KILL && fault != Fault.ZONE_KILL) {
+    if (fault != Fault.GATEWAY_KILL && !fault.needsZones()) {
       return;
     }
     LocalCluster local = cluster.getLocalCluster();
@@ -228,10 +228,11 @@ public final class WorldBenchmark {
     if (fault == Fault.GATEWAY_KILL && gatewayCount < 2) {
       throw new IllegalArgumentException(fault + " needs --gateways 2 or more");
     }
-    if (fault == Fault.ZONE_KILL
-        && (local.getStores().size() < 3 || local.getWorkers().size() < 2 || gatewayCount == 1)) {
+    int minStoreCount = fault == Fault.ZONE_AND_STORE_KILL ? 5 : 3;
+    if (fault.needsZones()
+        && (local.getStores().size() < minStoreCount || local.getWorkers().size() < 2 || gatewayCount == 1)) {
       throw new IllegalArgumentException(
-          fault + " needs 3 store nodes, 2 workers, and no or several gateways");
+          "%s needs %d store nodes, 2 workers, and no or several gateways".formatted(fault, minStoreCount));
     }
   }
 

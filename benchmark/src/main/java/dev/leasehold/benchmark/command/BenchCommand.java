@@ -195,7 +195,7 @@ public final class BenchCommand implements ExtensionCommand {
     return new BenchSupport.ClusterSettings(
         sizeOptions.toClusterSize(defaultWorkerCount),
         usesTls,
-        faultOptions.getFaults().contains(Fault.ZONE_KILL),
+        faultOptions.getFaults().stream().anyMatch(Fault::needsZones),
         installationDirectory == null
                 || Files.isSameFile(installationDirectory, Installation.getHomeDirectory())
             ? null
