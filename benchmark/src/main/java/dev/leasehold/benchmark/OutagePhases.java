@@ -80,7 +80,8 @@ record OutagePhases(
         || otherShards.stream()
             .map(OutagePhases::listReplicas)
             .anyMatch(
-                replicas -> 2 * replicas.stream().filter(names::contains).count() > replicas.size())) {
+                replicas ->
+                    2 * replicas.stream().filter(names::contains).count() > replicas.size())) {
       throw new IllegalArgumentException(
           "%s needs a second shard that survives the loss of %s, as with --shards 2 --stores 4"
               .formatted(Fault.SHARD_OUTAGE, names));
@@ -94,13 +95,15 @@ record OutagePhases(
 
   /** The status has each range as its first and last hash, in hexadecimal. */
   private static boolean containsObject(JsonNode shard, String objectId) {
-    long hash = ShardMap.createUniform(1, /* usesPartitionKeys= */ true).computeRoutingHash(objectId);
+    long hash =
+        ShardMap.createUniform(1, /* usesPartitionKeys= */ true).computeRoutingHash(objectId);
     return shard
         .path("ranges")
         .valueStream()
         .map(range -> range.asText().split("-", -1))
         .anyMatch(
-            bounds -> Long.parseLong(bounds[0], 16) <= hash && hash <= Long.parseLong(bounds[1], 16));
+            bounds ->
+                Long.parseLong(bounds[0], 16) <= hash && hash <= Long.parseLong(bounds[1], 16));
   }
 
   private void runProbedPhase(

@@ -144,9 +144,13 @@ record PhaseSchedule(
               Zones.listNodesInZoneOf(cluster.getLocalCluster(), injector.selectLeader()),
               Failure.KILL);
       case ZONE_AND_STORE_KILL ->
-          runRepair(fault.toString(), options.repairDuration(), createOutagePhases().runZoneAndStoreKill());
+          runRepair(
+              fault.toString(),
+              options.repairDuration(),
+              createOutagePhases().runZoneAndStoreKill());
       case SHARD_OUTAGE ->
-          runRepair(fault.toString(), options.repairDuration(), createOutagePhases().runShardOutage());
+          runRepair(
+              fault.toString(), options.repairDuration(), createOutagePhases().runShardOutage());
       case SCALE_OUT ->
           runFault(
               fault,
@@ -187,7 +191,8 @@ record PhaseSchedule(
   }
 
   private OutagePhases createOutagePhases() {
-    return new OutagePhases(cluster, injector, runner, getRate(), options.faultDuration(), progress);
+    return new OutagePhases(
+        cluster, injector, runner, getRate(), options.faultDuration(), progress);
   }
 
   private void throttleNode(Fault fault, String nodeName) throws IOException, InterruptedException {

@@ -38,7 +38,8 @@ final class ProbeLoad implements AutoCloseable {
       long dueNanos = startNanos + offsetNanos;
       Polling.sleepUntil(dueNanos);
       Polling.requireWithin(TIMEOUT, "an acknowledged probe", () -> !idleObjects.isEmpty());
-      sender.sendCommands(List.of(createProbe(idleObjects.remove(), dueNanos, latencies)), dueNanos);
+      sender.sendCommands(
+          List.of(createProbe(idleObjects.remove(), dueNanos, latencies)), dueNanos);
     }
     Polling.requireWithin(TIMEOUT, "the last probes", () -> idleObjects.size() == objectCount);
     return latencies.summarize();

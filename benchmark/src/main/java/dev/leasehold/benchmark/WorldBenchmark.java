@@ -230,9 +230,12 @@ public final class WorldBenchmark {
     }
     int minStoreCount = fault == Fault.ZONE_AND_STORE_KILL ? 5 : 3;
     if (fault.needsZones()
-        && (local.getStores().size() < minStoreCount || local.getWorkers().size() < 2 || gatewayCount == 1)) {
+        && (local.getStores().size() < minStoreCount
+            || local.getWorkers().size() < 2
+            || gatewayCount == 1)) {
       throw new IllegalArgumentException(
-          "%s needs %d store nodes, 2 workers, and no or several gateways".formatted(fault, minStoreCount));
+          "%s needs %d store nodes, 2 workers, and no or several gateways"
+              .formatted(fault, minStoreCount));
     }
   }
 

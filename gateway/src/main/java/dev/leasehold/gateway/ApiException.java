@@ -12,6 +12,9 @@ public final class ApiException extends RuntimeException {
   /** The {@code reason} of an error that a client can avoid by using another gateway. */
   public static final String GATEWAY_UNAVAILABLE = "gateway_unavailable";
 
+  /** The reason of an {@code unavailable} error that another gateway would return too. */
+  public static final String SHARD_UNAVAILABLE = "shard_unavailable";
+
   private static final long serialVersionUID = 1;
 
   private final transient ObjectReply.Failure failure;
@@ -44,6 +47,12 @@ public final class ApiException extends RuntimeException {
   /** Returns an {@code unavailable} error with the reason {@link #GATEWAY_UNAVAILABLE}. */
   public static ApiException createGatewayUnavailable(String message) {
     return new ApiException(ErrorCode.UNAVAILABLE, message, GATEWAY_UNAVAILABLE, null);
+  }
+
+  /** Returns an {@code unavailable} error with the reason {@link #SHARD_UNAVAILABLE}. */
+  public static ApiException createShardUnavailable(int shardId) {
+    return new ApiException(
+        ErrorCode.UNAVAILABLE, "shard " + shardId + " is down", SHARD_UNAVAILABLE, null);
   }
 
   public ErrorCode getCode() {

@@ -138,8 +138,8 @@ public final class Forwarder implements Link.Listener {
     for (int shardId = shardCalls.size(); shardId < shardIdLimit; shardId++) {
       ShardCalls calls = new ShardCalls(shardId, loop, () -> world, links, budget, queues);
       shardCalls.add(calls);
-      shardSubscriptions.add(new ShardSubscriptions(shardId, loop, calls::isCutOff));
-      shardWatches.add(new ShardWatches(shardId, loop, calls::isCutOff));
+      shardSubscriptions.add(new ShardSubscriptions(loop, calls::findOutage));
+      shardWatches.add(new ShardWatches(loop, calls::findOutage));
     }
   }
 
@@ -290,6 +290,10 @@ public final class Forwarder implements Link.Listener {
       results.responses().forEach(shardCalls.get(groupId)::handleResponse);
     } else if (message instanceof GatewayMessage.QueueReport report) {
       queues.addReport(groupId, report, loop.getNanoTime());
+    } else if (message instanceof GatewayMessage.SilentShards(List<Integer> shardIds)) {
+      shardIds.stream()
+          .filter(shardId -> shardId < shardCalls.size())
+          .forEach(shardId -> shardCalls.get(shardId).recordSilence());
     } else if (message instanceof GatewayMessage.Subscribed subscribed) {
       shardSubscriptions.get(groupId).handleSubscribed(subscribed);
     } else if (message instanceof GatewayMessage.ViewUpdate update) {

@@ -11,6 +11,7 @@ import dev.leasehold.protocol.object.WatchRequest;
 import dev.leasehold.protocol.shard.GatewayMessage;
 import dev.leasehold.protocol.shard.Message;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +59,7 @@ final class OwnerRoute implements Watch.Listener {
   OwnerRoute(String objectId, OwnerRoutes routes) {
     this.objectId = objectId;
     this.routes = routes;
-    watches = new ShardWatches("the worker of " + objectId, routes.loop, this::isCutOff);
+    watches = new ShardWatches(routes.loop, this::findOutage);
     // A failure at once would precede the request for which the route is created.
     routes.loop.execute(this::findOwner);
     routes.loop.schedule(CHECK_INTERVAL_NANOS, this::checkTimeouts);
@@ -176,6 +177,14 @@ final class OwnerRoute implements Watch.Listener {
     return linkFailureCount >= CUT_OFF_FAILURE_COUNT;
   }
 
+  private ObjectReply.@Nullable Failure findOutage() {
+    return isCutOff()
+        ? ApiException.createGatewayUnavailable(
+                "this gateway cannot reach the worker of " + objectId)
+            .getFailure()
+        : null;
+  }
+
   private WaitingSignal removeWaitingSignal() {
     WaitingSignal waiting = waitingSignals.removeFirst();
     routes.waitingBytes -= waiting.signal().estimateHeapBytes();
@@ -192,11 +201,9 @@ final class OwnerRoute implements Watch.Listener {
             || checkNumber - waitingSignals.getFirst().checkNumber() >= MAX_WAITING_CHECK_COUNT)) {
       routes.dropSignal(
           removeWaitingSignal().onRefusal(),
-          isCutOff()
-              ? ApiException.createGatewayUnavailable(
-                      "this gateway cannot reach the worker of " + objectId)
-                  .getFailure()
-              : new ObjectReply.Failure(ErrorCode.UNAVAILABLE, objectId + " has no worker"));
+          Objects.requireNonNullElse(
+              findOutage(),
+              new ObjectReply.Failure(ErrorCode.UNAVAILABLE, objectId + " has no worker")));
     }
     if (watches.isEmpty() && checkNumber - lastUseCheckNumber > MAX_IDLE_CHECK_COUNT) {
       close();

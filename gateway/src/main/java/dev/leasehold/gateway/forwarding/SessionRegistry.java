@@ -190,7 +190,8 @@ public final class SessionRegistry {
           switch (reply) {
             case ObjectReply.Success success -> onResult.accept(success.result());
             case ObjectReply.Failure failure
-                when ApiException.GATEWAY_UNAVAILABLE.equals(failure.reason())
+                when (ApiException.GATEWAY_UNAVAILABLE.equals(failure.reason())
+                        || ApiException.SHARD_UNAVAILABLE.equals(failure.reason()))
                     && forwarder.isOnFailedShard(call.objectId()) ->
                 abandonObject(call.objectId());
             case ObjectReply.Failure failure when Call.isRetryable(failure) -> {

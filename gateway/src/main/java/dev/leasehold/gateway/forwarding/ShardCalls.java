@@ -43,6 +43,9 @@ final class ShardCalls {
   /** One periodic scan replaces a timer per call. It also polls the link's confirmation. */
   private static final long SCAN_INTERVAL_NANOS = 50_000_000L;
 
+  /** Outlasts an election in the reporting shard. */
+  private static final long SILENCE_VALIDITY_NANOS = 3_000_000_000L;
+
   private static final int MAX_BATCH_BYTES = 256 << 10;
 
   private static final ObjectReply.Failure QUEUE_TOO_LONG =
@@ -78,6 +81,9 @@ final class ShardCalls {
   /** When the shard was found unreachable; null once the calls held since then have been sent. */
   private @Nullable Long outageStartNanos;
 
+  /** Until then, another shard's report that this one is silent is valid. */
+  private long silenceEndNanos;
+
   ShardCalls(
       int shardId,
       EventLoop loop,
@@ -92,6 +98,12 @@ final class ShardCalls {
     this.world = world;
     this.links = links;
     nextTimeoutNanos = loop.getNanoTime();
+    silenceEndNanos = nextTimeoutNanos;
+  }
+
+  /** See {@link GatewayMessage.SilentShards}. */
+  void recordSilence() {
+    silenceEndNanos = loop.getNanoTime() + SILENCE_VALIDITY_NANOS;
   }
 
   boolean isSelected() {
@@ -102,8 +114,12 @@ final class ShardCalls {
     return link != null && links.isConfirmed(shardId);
   }
 
-  /** Returns whether the shard has been unreachable for longer than an election takes. */
-  boolean isCutOff() {
+  /** Returns null unless the shard has been unreachable for longer than an election takes. */
+  ObjectReply.@Nullable Failure findOutage() {
+    return isCutOff() ? describeOutage() : null;
+  }
+
+  private boolean isCutOff() {
     if (isReachable()) {
       return false;
     }
@@ -392,12 +408,19 @@ final class ShardCalls {
   }
 
   private ObjectReply.Failure createExpiryFailure(ForwardedCall call) {
-    return outageStartNanos == null
-        ? call.createFailure(ErrorCode.UNAVAILABLE, "no reply within the timeout", null)
-        : call.createFailure(
-            ErrorCode.UNAVAILABLE,
-            "this gateway cannot reach shard " + shardId,
-            ApiException.GATEWAY_UNAVAILABLE);
+    if (outageStartNanos == null) {
+      return call.createFailure(ErrorCode.UNAVAILABLE, "no reply within the timeout", null);
+    }
+    ObjectReply.Failure outage = describeOutage();
+    return call.createFailure(outage.code(), outage.message(), outage.reason());
+  }
+
+  /** A client that changed its gateway in vain would also delay its calls to the other shards. */
+  private ObjectReply.Failure describeOutage() {
+    return (loop.getNanoTime() - silenceEndNanos < 0
+            ? ApiException.createShardUnavailable(shardId)
+            : ApiException.createGatewayUnavailable("this gateway cannot reach shard " + shardId))
+        .getFailure();
   }
 
   private long measureOutageNanos(long nowNanos) {

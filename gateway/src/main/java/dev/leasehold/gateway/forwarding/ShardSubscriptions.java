@@ -2,7 +2,6 @@ package dev.leasehold.gateway.forwarding;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.leasehold.gateway.ApiException;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.object.ObjectEvent;
 import dev.leasehold.protocol.object.ObjectReply;
@@ -17,9 +16,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,8 +31,7 @@ final class ShardSubscriptions {
   /** Bounds the requests of clients that subscribe and cancel faster than the shard answers. */
   private static final int MAX_UNANSWERED_REQUESTS = 200_000;
 
-  private final int shardId;
-  private final BooleanSupplier isCutOff;
+  private final Supplier<ObjectReply.@Nullable Failure> outageFinder;
   private final EventLoop loop;
   private final Map<String, Set<Subscription>> subscriptionsByObject = new LinkedHashMap<>();
 
@@ -44,9 +42,9 @@ final class ShardSubscriptions {
   private boolean isCheckScheduled;
   private long lastRequestId;
 
-  ShardSubscriptions(int shardId, EventLoop loop, BooleanSupplier isCutOff) {
-    this.isCutOff = isCutOff;
-    this.shardId = shardId;
+  /** {@code outageFinder} returns the failure of all of them once the peer is given up. */
+  ShardSubscriptions(EventLoop loop, Supplier<ObjectReply.@Nullable Failure> outageFinder) {
+    this.outageFinder = outageFinder;
     this.loop = loop;
   }
 
@@ -194,16 +192,10 @@ final class ShardSubscriptions {
 
   private void checkOutage() {
     isCheckScheduled = false;
-    if (isCutOff.getAsBoolean()) {
-      failSubscriptions();
+    ObjectReply.Failure outage = outageFinder.get();
+    if (outage != null) {
+      listSubscriptions().forEach(subscription -> subscription.fail(outage));
     }
     scheduleOutageCheck();
-  }
-
-  private void failSubscriptions() {
-    ObjectReply.Failure failure =
-        ApiException.createGatewayUnavailable("this gateway cannot reach shard " + shardId)
-            .getFailure();
-    listSubscriptions().forEach(subscription -> subscription.fail(failure));
   }
 }

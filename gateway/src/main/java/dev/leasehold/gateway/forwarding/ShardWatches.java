@@ -1,6 +1,5 @@
 package dev.leasehold.gateway.forwarding;
 
-import dev.leasehold.gateway.ApiException;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.object.ObjectReply;
 import dev.leasehold.protocol.object.ViewMessage;
@@ -14,8 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,9 +25,8 @@ final class ShardWatches implements WatchSource {
   private static final long CHECK_INTERVAL_NANOS = 100_000_000;
   private static final long START_TIMEOUT_NANOS = Call.DEFAULT_TIMEOUT_MILLIS * 1_000_000L;
 
-  private final String peerName;
   private final EventLoop loop;
-  private final BooleanSupplier isCutOff;
+  private final Supplier<ObjectReply.@Nullable Failure> outageFinder;
   private final Set<Watch> watches = new LinkedHashSet<>();
 
   /** Those that are not paused. */
@@ -41,14 +39,10 @@ final class ShardWatches implements WatchSource {
   private boolean isCheckScheduled;
   private long lastWatchId;
 
-  ShardWatches(int shardId, EventLoop loop, BooleanSupplier isCutOff) {
-    this("shard " + shardId, loop, isCutOff);
-  }
-
-  ShardWatches(String peerName, EventLoop loop, BooleanSupplier isCutOff) {
-    this.peerName = peerName;
+  /** {@code outageFinder} returns the failure of all of them once the peer is given up. */
+  ShardWatches(EventLoop loop, Supplier<ObjectReply.@Nullable Failure> outageFinder) {
     this.loop = loop;
-    this.isCutOff = isCutOff;
+    this.outageFinder = outageFinder;
   }
 
   boolean isEmpty() {
@@ -157,11 +151,9 @@ final class ShardWatches implements WatchSource {
   /** Without this, a client of a cut-off gateway could not tell an outage from a quiet object. */
   private void failStalledWatches() {
     isCheckScheduled = false;
-    if (isCutOff.getAsBoolean()) {
-      ObjectReply.Failure failure =
-          ApiException.createGatewayUnavailable("this gateway cannot reach " + peerName)
-              .getFailure();
-      listWatches().forEach(watch -> watch.fail(failure));
+    ObjectReply.Failure outage = outageFinder.get();
+    if (outage != null) {
+      listWatches().forEach(watch -> watch.fail(outage));
     }
     while (!startDeadlinesNanos.isEmpty()
         && loop.getNanoTime() - startDeadlinesNanos.firstEntry().getValue() >= 0) {

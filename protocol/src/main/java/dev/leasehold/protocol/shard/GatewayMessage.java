@@ -91,6 +91,15 @@ public sealed interface GatewayMessage extends Message {
   }
 
   /**
+   * Leader to gateway, once per {@link #INTERVAL_MILLIS} while it hears nothing from the leaders of
+   * {@code shardIds}. Another gateway would then not reach them either.
+   */
+  @Tag(455)
+  record SilentShards(List<Integer> shardIds) implements GatewayMessage {
+    public static final int INTERVAL_MILLIS = 500;
+  }
+
+  /**
    * Gateway to leader: subscribes the link, if it is not yet, and requests the retained events
    * above {@code afterNumber}; {@code Long.MAX_VALUE} requests none.
    */

@@ -3,8 +3,13 @@ package dev.leasehold.testkit.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.leasehold.gateway.forwarding.Call;
+import dev.leasehold.gateway.forwarding.CallPlan;
 import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.object.ObjectReply;
+import dev.leasehold.protocol.object.ObjectRequest;
+import dev.leasehold.protocol.shard.CallKey;
+import dev.leasehold.protocol.shard.GatewayMessage;
 import dev.leasehold.worker.executor.ExecutorLimits;
 import java.time.Duration;
 import java.util.List;
@@ -12,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ShardOutageTest {
@@ -107,6 +113,53 @@ class ShardOutageTest {
       assertThat(writes.stream().map(write -> readResult(cluster.waitFor(write))))
           .isEqualTo(IntStream.rangeClosed(1, 20).boxed().toList());
       assertThat(readResult(cluster.waitFor(relay))).isOne();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, shard_unavailable", "false, gateway_unavailable"})
+  void gatewaySendsClientsElsewhereOnlyIfTheShardIsUp(boolean isShardDown, String expectedReason) {
+    try (SimulatedWorld world = new SimulatedWorld(List.of(Map.of("scripts/orc.js", SCRIPT)))) {
+      SimulatedCluster cluster =
+          new SimulatedCluster(
+              1, world, new SimulatedCluster.Options(3, SHARD_COUNT, 1, 500_000, LIMITS));
+      String healthyLeader = cluster.shards.get(0).findLeaderName();
+      SimulatedGroup shard = cluster.shards.get(1);
+      String leader = healthyLeader.equals("store-0") ? "store-1" : "store-0";
+      cluster.shards.get(0).restrictLeaders(healthyLeader::equals);
+      shard.restrictLeaders(leader::equals);
+      shard.deposeLeader(Scheduler.MILLISECOND);
+      for (int shardId = 0; shardId < SHARD_COUNT; shardId++) {
+        readResult(cluster.waitFor(cluster.submitCall(findObjectId(shardId), "write", "{}")));
+      }
+      if (isShardDown) {
+        shard.restrictLeaders(_ -> false);
+        shard.deposeLeader(Scheduler.MILLISECOND);
+      } else {
+        cluster.network.block(List.of(new SimulatedNetwork.Direction("worker-0", leader)));
+      }
+      cluster.runFor(Duration.ofMillis(100));
+
+      // The first call ends when the gateway gives up the shard, and later ones at once.
+      for (int count = 0; count < 20; count++) {
+        var reply = new CompletableFuture<ObjectReply>();
+        cluster
+            .workers
+            .get("worker-0")
+            .forwarder
+            .submitCall(
+                new Call(
+                    findObjectId(1),
+                    new CallKey("test", "call-" + count),
+                    0,
+                    new ObjectRequest.Inspect(),
+                    Call.DEFAULT_TIMEOUT_MILLIS,
+                    _ -> CallPlan.allow(GatewayMessage.CallMode.READ)),
+                reply::complete);
+        assertThat(((ObjectReply.Failure) cluster.waitFor(reply)).reason())
+            .isEqualTo(expectedReason);
+        cluster.runFor(Duration.ofMillis(700));
+      }
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.leasehold.store.shard.leader;
 
 import dev.leasehold.protocol.shard.ChainRoot;
+import dev.leasehold.protocol.shard.GatewayMessage;
 import dev.leasehold.protocol.shard.GatewayMessage.QueueReport;
 import dev.leasehold.transport.QueueLevel;
 import java.util.LinkedHashSet;
@@ -32,13 +33,17 @@ final class QueueReporter {
     functions.addAll(queuedFunctions);
   }
 
+  void sendToGateways(GatewayMessage message) {
+    gateways.forEach(link -> link.send(message));
+  }
+
   private void sendReport() {
     gateways.removeIf(ClientLink::isClosed);
     boolean isOverloaded = term.getQueueLevel() == QueueLevel.OVERLOADED;
     if (isOverloaded || !functions.isEmpty()) {
       QueueReport report = new QueueReport(List.copyOf(functions), isOverloaded);
       functions.clear();
-      gateways.forEach(link -> link.send(report));
+      sendToGateways(report);
     }
   }
 }

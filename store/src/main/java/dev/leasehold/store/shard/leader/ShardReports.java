@@ -1,6 +1,7 @@
 package dev.leasehold.store.shard.leader;
 
 import dev.leasehold.protocol.shard.ChannelMessage;
+import dev.leasehold.protocol.shard.GatewayMessage;
 import dev.leasehold.protocol.shard.ShardResponse;
 import dev.leasehold.protocol.shard.WorkerMessage;
 import dev.leasehold.store.shard.state.Registration;
@@ -14,10 +15,12 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * Exchanges {@link ChannelMessage.Report}s with the other shards, and passes their content on to
- * this shard's workers, which may serve no other shard.
+ * this shard's workers, which may serve no other shard. It tells the gateways which shards send
+ * none.
  */
 final class ShardReports {
   private static final long CHECK_INTERVAL_MILLIS = 100;
@@ -25,6 +28,9 @@ final class ShardReports {
 
   /** How long a report, or a warning to an executor, is valid unless it is repeated. */
   private static final int VALIDITY_MILLIS = 3 * REPEAT_INTERVAL_MILLIS;
+
+  /** Gateways learn of a shard that is silent for this long before they give up its calls. */
+  private static final long SILENCE_NANOS = 1_500_000_000L;
 
   private record SentReport(Link link, int workerCount, int queueCount) {}
 
@@ -36,11 +42,15 @@ final class ShardReports {
   private final WorkerSessions sessions;
   private final AttachedSessions attached;
   private final BooleanSupplier isDiskSpaceLow;
+  private final Consumer<GatewayMessage> gateways;
+  private final long startNanos;
   private final Map<Integer, SentReport> sentReports = new HashMap<>();
   private final Map<Integer, ReceivedReport> receivedReports = new TreeMap<>();
 
   /** Whether a report since the previous warning has said so. */
   private boolean isRemoteDiskSpaceLow;
+
+  private long gatewayWarningNanos;
 
   /** As of the latest check. Every worker of the cell polls it. */
   private int workerCount;
@@ -51,7 +61,11 @@ final class ShardReports {
       ChannelSender sender,
       WorkerSessions sessions,
       AttachedSessions attached,
-      BooleanSupplier isDiskSpaceLow) {
+      BooleanSupplier isDiskSpaceLow,
+      Consumer<GatewayMessage> gateways) {
+    this.gateways = gateways;
+    startNanos = term.loop.getNanoTime();
+    gatewayWarningNanos = startNanos;
     this.term = term;
     this.state = state;
     this.sender = sender;
@@ -59,7 +73,12 @@ final class ShardReports {
     this.attached = attached;
     this.isDiskSpaceLow = isDiskSpaceLow;
     workerCount = countWorkers();
-    term.scheduleRepeating(CHECK_INTERVAL_MILLIS, () -> sendReports(/* repeatsUnchanged= */ false));
+    term.scheduleRepeating(
+        CHECK_INTERVAL_MILLIS,
+        () -> {
+          sendReports(/* repeatsUnchanged= */ false);
+          warnGateways();
+        });
     term.scheduleRepeating(
         REPEAT_INTERVAL_MILLIS,
         () -> {
@@ -133,6 +152,27 @@ final class ShardReports {
                 term.shardId, workerCount, isDiskSpaceLow.getAsBoolean(), queueIds));
       }
     }
+  }
+
+  private void warnGateways() {
+    long nowNanos = term.loop.getNanoTime();
+    if (nowNanos - gatewayWarningNanos
+        < TimeUnit.MILLISECONDS.toNanos(GatewayMessage.SilentShards.INTERVAL_MILLIS)) {
+      return;
+    }
+    List<Integer> silentIds =
+        term.getShardMap().getShardIds().stream()
+            .filter(id -> id != term.shardId && nowNanos - getReportNanos(id) > SILENCE_NANOS)
+            .toList();
+    if (!silentIds.isEmpty()) {
+      gatewayWarningNanos = nowNanos;
+      gateways.accept(new GatewayMessage.SilentShards(silentIds));
+    }
+  }
+
+  private long getReportNanos(int shardId) {
+    ReceivedReport report = receivedReports.get(shardId);
+    return report == null ? startNanos : report.receiveNanos();
   }
 
   private void warnExecutors() {
