@@ -233,6 +233,11 @@ public record ShardMap(
     return new ShardMap(newVersion, ranges, usesPartitionKeys, emptyShardIds, creationId);
   }
 
+  /** Returns whether the maps are known to be of two clusters, which can have one cluster ID. */
+  public boolean isOfOtherCreation(ShardMap other) {
+    return !isProvisional() && !other.isProvisional() && creationId != other.creationId;
+  }
+
   public ShardMap withCreationId(long newCreationId) {
     return new ShardMap(version, ranges, usesPartitionKeys, emptyShardIds, newCreationId);
   }

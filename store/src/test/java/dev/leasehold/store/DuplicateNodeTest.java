@@ -281,7 +281,7 @@ class DuplicateNodeTest {
     public NodeStatus getLocalStatus() {
       return new NodeStatus(
           "test",
-          ShardMap.createUniform(1, false),
+          ShardMap.createProvisional(1),
           name,
           address,
           true,

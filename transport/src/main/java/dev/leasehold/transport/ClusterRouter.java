@@ -170,10 +170,7 @@ public final class ClusterRouter implements AutoCloseable {
 
   private boolean isOfOtherCreation(ShardMap offered) {
     ShardMap current = shardMap;
-    return current != null
-        && !current.isProvisional()
-        && !offered.isProvisional()
-        && offered.creationId() != current.creationId();
+    return current != null && current.isOfOtherCreation(offered);
   }
 
   public @Nullable String getLeaderAddress(int groupId) {

@@ -1,5 +1,6 @@
 package dev.leasehold.store.node;
 
+import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.control.ShardCatalog;
 import dev.leasehold.store.StoreNodeConfig;
 import dev.leasehold.store.peer.PeerMessage.NodeStatus;
@@ -9,6 +10,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,26 +39,14 @@ final class ClusterAdmission {
    * Returns whether {@code peer} is in this cluster. A node that is not serving stops if most
    * configured nodes are not.
    */
-  boolean admitPeer(NodeStatus peer, ShardCatalog localCatalog, boolean isServing) {
-    if (peer.clusterId().equals(config.clusterId())
-        && (peer.catalog().entries().size() == config.shardCount()
-            || !peer.catalog().isInitial()
-            || !localCatalog.isInitial())
-        && !peer.name().equals(config.name())) {
+  boolean admitPeer(
+      NodeStatus peer, ShardMap localMap, ShardCatalog localCatalog, boolean isServing) {
+    String message = describeConflict(peer, localMap, localCatalog);
+    if (message == null) {
       refusedNames.remove(peer.name());
       return true;
     }
     if (refusedNames.add(peer.name())) {
-      String message =
-          "Store node %s at %s is in cluster %s with %d shards, which conflicts with this node: %s in cluster %s with %d shards"
-              .formatted(
-                  peer.name(),
-                  peer.address(),
-                  peer.clusterId(),
-                  peer.catalog().entries().size(),
-                  config.name(),
-                  config.clusterId(),
-                  config.shardCount());
       LOGGER.error("{}", message);
       if (!isServing
           && 2 * refusedNames.stream().filter(config.storeAddresses()::containsKey).count()
@@ -65,6 +55,31 @@ final class ClusterAdmission {
       }
     }
     return false;
+  }
+
+  private @Nullable String describeConflict(
+      NodeStatus peer, ShardMap localMap, ShardCatalog localCatalog) {
+    if (!peer.clusterId().equals(config.clusterId())
+        || (peer.catalog().entries().size() != config.shardCount()
+            && peer.catalog().isInitial()
+            && localCatalog.isInitial())
+        || peer.name().equals(config.name())) {
+      return "Store node %s at %s is in cluster %s with %d shards, which conflicts with this node: %s in cluster %s with %d shards"
+          .formatted(
+              peer.name(),
+              peer.address(),
+              peer.clusterId(),
+              peer.catalog().entries().size(),
+              config.name(),
+              config.clusterId(),
+              config.shardCount());
+    }
+    if (localMap.isOfOtherCreation(peer.shardMap())) {
+      return ("Store node %s at %s and this node belong to two clusters that were created separately under the ID %s."
+              + " The data in %s is kept. Give all store nodes the disks of the cluster that you want to keep")
+          .formatted(peer.name(), peer.address(), config.clusterId(), config.dataDirectory());
+    }
+    return null;
   }
 
   void permitCreation() {

@@ -291,11 +291,14 @@ public final class NodeCoordinator implements PeerTransport.Handler {
 
   @Override
   public boolean acceptStatus(NodeStatus status) {
-    if (!admission.admitPeer(status, groups.getCatalog(), isReady)
+    if (!admission.admitPeer(status, directory.getShardMap(), groups.getCatalog(), isReady)
         || directory.getLostNames().contains(status.name())) {
       return false;
     }
-    groups.adoptShardMap(status.shardMap());
+    if (status.hasJoined()) {
+      // The map of a creation that has yet to be saved may be replaced by that of another attempt.
+      groups.adoptShardMap(status.shardMap());
+    }
     groups.adoptCatalog(status.catalog());
     if (status.catalog().conflictsWith(groups.getAppliedCatalog())) {
       // One of the nodes has yet to close the replica of a deleted shard, whose ID is in use again.
