@@ -30,5 +30,19 @@ With either turn cost, the two hot objects changed executors again every 12 to 2
 | Test | Change | Review |
 |---|---|---|
 | `TicksAndTimersTest.longStopCausesNoTickStorm` | Half of the objects move right after the restart. At most two of those may have a tick 15 ms late instead of 5 | Acceptable, but slightly weaker. The added listing shifted the timing, so the failing case no longer runs |
-| `IndexSimulation` | The check for leftover rows caught a planted defect first, and ended the seeds. Its failure is now reported after all seeds; assertions and seeds are unchanged | None |
-| `check-index-features.mjs`, `check-indexes.mjs` | Three cases expect the documented behaviour, and one expected log line is ignored | None |
+| `IndexSimulation` | The check for leftover rows caught a planted defect first, and ended the seeds. Its failure is now reported after all seeds; assertions and seeds are unchanged | Below |
+| `check-index-features.mjs`, `check-indexes.mjs` | Three cases expect the documented behaviour, and one expected log line is ignored | Below |
+
+## Review of those changes
+
+By a model that wrote neither the code nor the changes.
+
+| Change | Verdict | Action |
+|---|---|---|
+| `TicksAndTimersTest` | Weaker: no case required all 200 objects to be within 5 ms | `longStopCausesNoTickStorm` requires that again, with one worker, so that nothing moves. The case with handoffs stays beside it |
+| `IndexSimulation` | As strict. Every seed runs every check, and a failed cleanup still fails the test | |
+| `check-index-features.mjs`: canary; order of keys | As strict. The product now refuses such a canary, which the case requires. The corrected order is that of JavaScript's `<` | |
+| The same: a job during a migration | Weaker: it retried any letters, and did not require that none remain | It requires letters for exactly the two waiting objects, and none after the retry. It passes |
+| `check-indexes.mjs` | As strict. The ignored line is the documented error of a find during a build; pages and jobs are checked as before | |
+| `ShardMap.creationId` | Right for workers and gateways: every derived map keeps it, and only one node draws it. **Store nodes did not compare it** | [Fixed](../bugs/0.5.0/recreated-cluster.md#store-nodes-did-not-compare-the-creationid) |
+| The announcement of pauses | Right. It delays only the leader's expiry, never a worker's own deadline. A renewal that was overtaken cannot withdraw it, and it adds one renewal per collection | |
