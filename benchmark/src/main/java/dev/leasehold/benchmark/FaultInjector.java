@@ -308,7 +308,7 @@ final class FaultInjector {
         repair);
   }
 
-  private List<String> sampleObjects() {
+  List<String> sampleObjects() {
     int stride = Math.ceilDiv(tickingObjects.size(), SAMPLE_SIZE);
     return IntStream.iterate(0, index -> index < tickingObjects.size(), index -> index + stride)
         .mapToObj(tickingObjects::get)

@@ -54,6 +54,9 @@ record OutagePhases(
     JsonNode failedShard = shards.getLast();
     List<String> nodeNames = selectMajority(failedShard, shards.subList(0, shards.size() - 1));
     try (ProbeLoad probes = injector.createProbeLoad(id -> !containsObject(failedShard, id))) {
+      progress.accept(
+          "The other shards have %d%% of the ticking objects"
+              .formatted(100 * probes.getObjectCount() / injector.sampleObjects().size()));
       runProbedPhase("before " + Fault.SHARD_OUTAGE, BASELINE_DURATION, probes, List.of());
       runProbedPhase(Fault.SHARD_OUTAGE.toString(), duration, probes, nodeNames);
     }

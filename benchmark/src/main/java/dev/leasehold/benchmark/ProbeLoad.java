@@ -30,6 +30,10 @@ final class ProbeLoad implements AutoCloseable {
     idleObjects = new ConcurrentLinkedQueue<>(objects);
   }
 
+  int getObjectCount() {
+    return objectCount;
+  }
+
   /** Sends 100 probes a second for {@code duration}, and returns once all are acknowledged. */
   LatencySummary measureLatency(Duration duration) {
     var latencies = new LatencySummary.Recorder();

@@ -300,6 +300,7 @@ class DuplicateNodeTest {
           ShardCatalog.createInitial(ShardMap.createUniform(1, true)),
           0,
           0,
+          0,
           false);
     }
 

@@ -21,11 +21,13 @@ import dev.leasehold.store.replication.SnapshotCopyPacer;
 import dev.leasehold.store.storage.DiskSpace;
 import dev.leasehold.transport.Connection;
 import dev.leasehold.transport.EventLoop;
+import dev.leasehold.transport.machine.RetransmissionMeter;
 import dev.leasehold.transport.machine.StallMeter;
 import dev.leasehold.transport.netty.NettyEventLoop;
 import dev.leasehold.transport.netty.NettyNetwork;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -80,6 +82,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
 
   private final StallMeter stallMeter = StallMeter.startMeter();
   private final ProcessorMonitor processors;
+  private final RetransmissionMeter retransmissions = new RetransmissionMeter(Path.of("/"));
   private final LeaderStability leaderStability = new LeaderStability();
   private Reachability reachability = Reachability.NONE;
   private EventLoop.Cancellable electionCheck = () -> {};
@@ -286,6 +289,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
         groups.getAppliedCatalog(),
         stallMeter.getStallPermille(),
         processors.getTaskNanos(),
+        retransmissions.getPermille(),
         isCold);
   }
 
@@ -447,6 +451,7 @@ public final class NodeCoordinator implements PeerTransport.Handler {
     Map<String, String> peerAddresses = membership.getPeerAddresses(transport::isConnected);
     diskSpace.startMeasurement();
     processors.updateLoads(loop.getNanoTime());
+    context.blockingExecutor().execute(retransmissions::takeSample);
     reachability = measureReachability();
     groups.adoptShardMap(directory.getShardMap());
     groups.followCatalog();

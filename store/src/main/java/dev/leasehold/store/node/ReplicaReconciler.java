@@ -44,8 +44,11 @@ final class ReplicaReconciler {
   /** The reason for a transfer must last this many rounds, because statuses differ in age. */
   private static final int SHARD_CONFIRMATION_ROUNDS = 6;
 
-  /** The control group moves first, which interrupts no turn and may spare the shards a move. */
-  private static final int CONTROL_CONFIRMATION_ROUNDS = 3;
+  /**
+   * The control group moves first, which interrupts no turn and may spare the shards a move. So
+   * does a slow leader, whose figures already cover seconds.
+   */
+  private static final int SHORT_CONFIRMATION_ROUNDS = 3;
 
   /** Workers that fail or restart change the zones' shares, when a transfer would hurt most. */
   private static final int ZONE_CONFIRMATION_ROUNDS = 300;
@@ -275,8 +278,8 @@ final class ReplicaReconciler {
   /** The random extra rounds keep two leaders from repeatedly moving at the same time. */
   private boolean confirmTransfer(int groupId, LeaderPolicy.Reason reason) {
     int initialRounds =
-        groupId == Frame.CONTROL_GROUP_ID
-            ? CONTROL_CONFIRMATION_ROUNDS
+        groupId == Frame.CONTROL_GROUP_ID || reason == LeaderPolicy.Reason.SPEED
+            ? SHORT_CONFIRMATION_ROUNDS
             : SHARD_CONFIRMATION_ROUNDS + ThreadLocalRandom.current().nextInt(3);
     int roundCount =
         initialRounds + (reason == LeaderPolicy.Reason.ZONE ? ZONE_CONFIRMATION_ROUNDS : 0);

@@ -30,6 +30,7 @@ public sealed interface PeerMessage {
    * @param catalog the one that the sender has saved, to which its {@code replicas} belong
    * @param stallPermille the share of recent time in which the sender waited for a processor
    * @param taskNanos the CPU time of a fixed task on the sender, or 0 if that is unknown
+   * @param retransmissionPermille the share of its machine's recent TCP segments that were resent
    * @param isCold whether the sender is under load, and has yet to compile the leader's code
    */
   @Tag(0)
@@ -54,6 +55,7 @@ public sealed interface PeerMessage {
       ShardCatalog catalog,
       int stallPermille,
       int taskNanos,
+      int retransmissionPermille,
       boolean isCold)
       implements PeerMessage {
     /** Creates a status of a node's first incarnation that says nothing about the disk. */
@@ -88,6 +90,7 @@ public sealed interface PeerMessage {
           0,
           List.of(),
           ShardCatalog.createInitial(shardMap),
+          0,
           0,
           0,
           false);

@@ -44,6 +44,15 @@ public final class HealthComparison {
    */
   private static final long MIN_MODERATE_PROBATION_NANOS = 150_000_000_000L;
 
+  // If this share of the other workers had a severe delay within this time, the likelier cause is
+  // the leader's own link. It exceeds the share of one of three zones.
+  private static final double COMMON_DELAY_SHARE = 0.4;
+  private static final long COMMON_DELAY_NANOS = 2_500_000_000L;
+
+  // Once this many workers had one, that share has this long to be reached.
+  private static final int MIN_SPREADING_COUNT = 3;
+  private static final long SPREAD_NANOS = 2_000_000_000L;
+
   private static final int AVERAGED_COUNT = 8;
 
   /** The round trips of one worker. */
@@ -56,6 +65,10 @@ public final class HealthComparison {
 
     private final long[] recentNanos = new long[STEADY_COUNT];
     private int nextRecentIndex;
+
+    /** The time since the latest severe delay, as of the latest round trip. */
+    private long undelayedNanos = COMMON_DELAY_NANOS;
+
     private long meanNanos;
     private long scoreNanos;
     private boolean isSlow;
@@ -92,6 +105,10 @@ public final class HealthComparison {
               <= Math.max((long) (MAX_STEADY_SPREAD * medianNanos), typicalNanos);
     }
 
+    private boolean wasDelayed() {
+      return undelayedNanos < COMMON_DELAY_NANOS;
+    }
+
     private boolean isOnProbation(long nowNanos) {
       return probation.isWaiting(nowNanos) || moderateProbation.isWaiting(nowNanos);
     }
@@ -102,9 +119,11 @@ public final class HealthComparison {
 
   private long upperMedianNanos;
   private long nextChangeNanos;
+  private long spreadStartNanos;
 
   public HealthComparison(long nowNanos) {
     nextChangeNanos = nowNanos;
+    spreadStartNanos = nowNanos;
   }
 
   /** Returns the round trip with which {@code health} is compared. */
@@ -137,6 +156,8 @@ public final class HealthComparison {
       health.isModerate =
           stallPermille < SEVERE_STALL_PERMILLE && excessNanos < SEVERE_EXCESS_NANOS;
     }
+    health.undelayedNanos =
+        excessNanos >= SEVERE_EXCESS_NANOS ? 0 : health.undelayedNanos + intervalNanos;
     health.scoreNanos = Math.clamp(health.scoreNanos + stepNanos, 0, SLOW_SCORE_NANOS * 5 / 4);
     health.meanNanos +=
         (roundTripNanos - health.meanNanos) / (health.meanNanos == 0 ? 1 : AVERAGED_COUNT);
@@ -169,7 +190,8 @@ public final class HealthComparison {
     lowerMedianNanos = means[Math.max(0, means.length / 2 - 1)];
     upperMedianNanos = means[means.length / 2];
     long typicalScore = sortValues(healthy, health -> health.scoreNanos)[(healthy.size() - 1) / 2];
-    if (nowNanos - nextChangeNanos < 0
+    if (checkCommonDelay(healthy, nowNanos)
+        || nowNanos - nextChangeNanos < 0
         || typicalScore > SLOW_SCORE_NANOS / 4
         || workers.size() - healthy.size() >= workers.size() / 2) {
       return;
@@ -188,6 +210,17 @@ public final class HealthComparison {
                   .beginPeriod(nowNanos);
               nextChangeNanos = nowNanos + MIN_CHANGE_INTERVAL_NANOS;
             });
+  }
+
+  /** Returns whether the recent delays of {@code healthy} are, or may turn out to be, common. */
+  private boolean checkCommonDelay(List<Health> healthy, long nowNanos) {
+    long delayedCount = healthy.stream().filter(Health::wasDelayed).count();
+    if (delayedCount < MIN_SPREADING_COUNT) {
+      spreadStartNanos = nowNanos;
+    } else if (nowNanos - spreadStartNanos < SPREAD_NANOS) {
+      return true;
+    }
+    return delayedCount - 1 > COMMON_DELAY_SHARE * (healthy.size() - 1);
   }
 
   private static long[] sortValues(List<Health> workers, ToLongFunction<Health> getValue) {

@@ -40,6 +40,7 @@ class IncarnationsTest {
             ShardCatalog.createInitial(ShardMap.createUniform(1, true)),
             0,
             0,
+            0,
             false),
         nowNanos);
     incarnations.claimName(

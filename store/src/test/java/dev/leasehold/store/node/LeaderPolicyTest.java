@@ -93,6 +93,18 @@ class LeaderPolicyTest {
         createTimedNode("c", 1, "1 1 0", fromC, 0));
   }
 
+  /** No status has met a loss yet. */
+  @ParameterizedTest
+  @CsvSource({"30, 1, 1, b", "15, 0, 0,", "1, 40, 1,", "30, 25, 28,"})
+  void transfersFromLeaderWhoseMachineResendsManySegments(
+      int permilleA, int permilleB, int permilleC, String expectedName) {
+    assertTransfer(
+        expectedName,
+        createTimedNode("a", 1, "0 1 1", "0 0 0", 0, permilleA),
+        createTimedNode("b", 1, "1 0 1", "0 0 0", 0, permilleB),
+        createTimedNode("c", 1, "1 1 0", "0 0 0", 0, permilleC));
+  }
+
   /** The first case has the steal times of a run on virtual machines. */
   @ParameterizedTest
   @CsvSource({"620, 470, 50, c", "300, 0, 0,", "620, 500, 550,", "0, 800, 0,"})
@@ -186,6 +198,16 @@ class LeaderPolicyTest {
       String roundTripMillis,
       String lossCounts,
       int stallPermille) {
+    return createTimedNode(name, ledShardCount, roundTripMillis, lossCounts, stallPermille, 0);
+  }
+
+  private static NodeStatus createTimedNode(
+      String name,
+      int ledShardCount,
+      String roundTripMillis,
+      String lossCounts,
+      int stallPermille,
+      int retransmissionPermille) {
     NodeStatus node = createNode(name, new Reachability(1, 1, 2, 4), ledShardCount, 0);
     String[] counts = lossCounts.split(" +", -1);
     String[] values = roundTripMillis.split(" +", -1);
@@ -219,6 +241,7 @@ class LeaderPolicyTest {
         ShardCatalog.createInitial(ShardMap.createUniform(1, true)),
         stallPermille,
         0,
+        retransmissionPermille,
         /* isCold= */ name.endsWith("cold"));
   }
 

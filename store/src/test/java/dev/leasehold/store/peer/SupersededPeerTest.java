@@ -50,6 +50,7 @@ class SupersededPeerTest {
               ShardCatalog.createInitial(ShardMap.createUniform(1, true)),
               0,
               0,
+              0,
               false);
     }
 

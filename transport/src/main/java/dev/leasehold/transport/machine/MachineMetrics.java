@@ -191,7 +191,7 @@ public final class MachineMetrics implements MultiCollector {
     return readText(root, path);
   }
 
-  private static String readText(Path root, String path) {
+  static String readText(Path root, String path) {
     try {
       return Files.readString(root.resolve(path), StandardCharsets.ISO_8859_1);
     } catch (IOException _) {
