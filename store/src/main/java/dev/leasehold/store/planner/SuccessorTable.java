@@ -20,7 +20,7 @@ public final class SuccessorTable {
   private static final int MAX_DRAW_COUNT = 32;
 
   // Added to a candidate's load. A zone can fail as a whole.
-  private static final double COLD_PENALTY = 0.3;
+  private static final double COLD_PENALTY = 0.6;
   private static final double SAME_ZONE_PENALTY = 0.2;
 
   private final List<ExecutorState> executors;

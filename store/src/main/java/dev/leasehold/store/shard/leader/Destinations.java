@@ -41,8 +41,12 @@ final class Destinations implements Successors {
   /** An executor without room still ranks above one that has given the object back. */
   private static final double FULL_PENALTY = 0.5;
 
-  /** For this long, a new executor leaves objects for the others that may be starting with it. */
+  /**
+   * For this long, a new executor leaves idle objects for the others that may be starting with it.
+   */
   private static final long START_UP_NANOS = 6_000_000_000L;
+
+  private static final double MAX_STARTING_SHARE = 0.8;
 
   private static final double MAX_SHARE_FACTOR = 1.2;
   private static final int MIN_SHARE_LIMIT = 1_000;
@@ -72,6 +76,9 @@ final class Destinations implements Successors {
     Round round;
     @Nullable String zone;
 
+    /** Whether the owner registered with an earlier leader, and no plan has contained it since. */
+    boolean isFromEarlierTerm;
+
     Succession(Round round) {
       this.round = round;
     }
@@ -96,6 +103,10 @@ final class Destinations implements Successors {
   private long groupPeriodEndNanos;
   private Round round;
   private int sessionCursor;
+
+  /** False while too few executors are past their first seconds to take the objects of the rest. */
+  private boolean limitsInflow;
+
   private long shareLimit = MIN_SHARE_LIMIT;
   private int expectedExecutorCount;
   private long expectationEndNanos;
@@ -109,6 +120,7 @@ final class Destinations implements Successors {
     round =
         new Round(PlacementPlanner.createPlan(term.shardId, List.of(), 0, 0), List.of(), nowNanos);
     expectedExecutorCount = state.registrations.size();
+    state.registrations.values().forEach(owner -> getSuccession(owner).isFromEarlierTerm = true);
     expectationEndNanos = nowNanos + RESTART_NANOS;
     groupPeriodEndNanos = nowNanos + RESTART_NANOS;
   }
@@ -129,15 +141,24 @@ final class Destinations implements Successors {
       Succession succession = getSuccession(session.registration);
       succession.round = round;
       succession.zone = session.zone;
+      succession.isFromEarlierTerm = false;
     }
     successions.forEach(this::updateSuccession);
     updateShareLimit(planned.size(), objectCount);
+    long startingCount =
+        planned.stream().filter(session -> session.getInflowLimit(nowNanos) < plan.quota()).count();
+    limitsInflow = startingCount < MAX_STARTING_SHARE * planned.size();
     if (nowNanos - groupPeriodEndNanos >= 0) {
       groupPeriodEndNanos = nowNanos + RESTART_NANOS;
       releaseCounts.clear();
       olderGroupSessions = groupSessions;
       groupSessions = new Int2ObjectOpenHashMap<>();
     }
+  }
+
+  /** Returns how many objects {@code session} should get in this round of planning, at most. */
+  int getInflowLimit(WorkerSession session) {
+    return limitsInflow ? session.getInflowLimit(term.loop.getNanoTime()) : Integer.MAX_VALUE;
   }
 
   private void updateSuccession(Registration owner, Succession succession) {
@@ -185,9 +206,15 @@ final class Destinations implements Successors {
     }
     Round planned = succession.round;
     int index = planned.plan().successors().findSuccessor(key, owner.workerName, planned);
-    return index == SuccessorTable.NO_EXECUTOR
-        ? findUnplanned(key, owner)
-        : planned.sessions().get(index);
+    WorkerSession session =
+        index == SuccessorTable.NO_EXECUTOR
+            ? findUnplanned(key, owner)
+            : planned.sessions().get(index);
+    // After a restart of everything, a failover would give all objects to the first workers, and
+    // calls would wait for all their loads. Placement limits both.
+    return session != null && session.isNewRegistration() && succession.isFromEarlierTerm
+        ? null
+        : session;
   }
 
   @Override
@@ -257,7 +284,12 @@ final class Destinations implements Successors {
 
   /** Begins a series of choices, for some of {@code waitingCount} objects. */
   Selection beginSelection(long waitingCount) {
-    return new Selection(waitingCount);
+    return new Selection(waitingCount, /* isForIdleObjects= */ false);
+  }
+
+  /** As {@link #beginSelection}, for unowned objects without a waiting input. */
+  Selection beginIdleSelection(long waitingCount) {
+    return new Selection(waitingCount, /* isForIdleObjects= */ true);
   }
 
   /** Valid during one task of the sequencer. */
@@ -265,12 +297,14 @@ final class Destinations implements Successors {
     private final long nowNanos = term.loop.getNanoTime();
     private final int batchSize;
     private final boolean isBulk;
+    private final boolean isForIdleObjects;
     private @Nullable WorkerSession batchSession;
     private int remainingCount;
 
-    private Selection(long waitingCount) {
+    private Selection(long waitingCount, boolean isForIdleObjects) {
+      this.isForIdleObjects = isForIdleObjects;
       batchSize = Math.clamp(waitingCount / (2L * sessions.size() + 1), 1, MAX_BATCH_SIZE);
-      isBulk = waitingCount >= MIN_SHARE_LIMIT;
+      isBulk = isForIdleObjects && waitingCount >= MIN_SHARE_LIMIT;
     }
 
     /** Chooses the executor of {@code object}. Returns null if none can take it now. */
@@ -312,8 +346,23 @@ final class Destinations implements Successors {
         batchSession = findBestSession(this::rankByCount);
         long objectCount = batchSession == null ? 0 : batchSession.getObjectCount();
         remainingCount = Math.clamp(objectCount / BATCH_SHARE_DIVISOR, batchSize, MAX_BATCH_SIZE);
+        int roomCount = batchSession == null ? 0 : countInflowRoom(batchSession);
+        remainingCount = roomCount > 0 ? Math.min(remainingCount, roomCount) : remainingCount;
       }
       return batchSession;
+    }
+
+    /** Counts an object against the inflow limit of {@code session}, if it has room for one. */
+    boolean tryAddInflow(WorkerSession session) {
+      if (countInflowRoom(session) <= 0) {
+        return false;
+      }
+      session.recentObjectCount += getInflowLimit(session) < round.plan().quota() ? 1 : 0;
+      return true;
+    }
+
+    private int countInflowRoom(WorkerSession session) {
+      return getInflowLimit(session) - session.recentObjectCount;
     }
 
     private @Nullable WorkerSession findBestSession(ToDoubleFunction<WorkerSession> getRank) {
@@ -350,14 +399,17 @@ final class Destinations implements Successors {
       if (weight == 0) {
         return Double.MAX_VALUE;
       }
+      int quota = Math.min(round.plan().quota(), getInflowLimit(session));
       double excessCount =
-          Math.max(0, (session.recentObjectCount + 1) / weight - round.plan().quota());
+          Math.max(0, (session.recentObjectCount + 1) / weight - quota)
+              * round.plan().quota()
+              / quota;
       return Math.floor(excessCount) * Integer.MAX_VALUE + (session.getObjectCount() + 1) / weight;
     }
 
     private boolean canTakeObject(WorkerSession session) {
       return session.isAvailable()
-          && session.hasCredit()
+          && (isForIdleObjects ? session.hasCreditForIdleObject(nowNanos) : session.hasCredit())
           && (!isBulk
               || session.getObjectCount() < shareLimit
               || !session.isNewerThan(nowNanos - START_UP_NANOS));

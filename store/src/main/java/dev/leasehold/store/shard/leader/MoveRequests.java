@@ -106,7 +106,8 @@ final class MoveRequests {
             : destinations.findSuccessor(object);
     if (destination == null
         || !destination.hasOfferedCredit()
-        || !destination.hasCreditForGroup()) {
+        || !destination.hasCreditForGroup()
+        || !selection.tryAddInflow(destination)) {
       destination = selection.selectSession(object);
     }
     if (destination != null && !destination.equals(source)) {

@@ -188,13 +188,20 @@ final class PlanningRounds {
 
   private void transferObjects(PlacementPlan plan, List<WorkerSession> sessions) {
     Map<WorkerSession, Map<WorkerSession, Integer>> countsBySource = new LinkedHashMap<>();
+    int[] inflowCounts = new int[sessions.size()];
     for (PlacementPlan.Transfer transfer : plan.transfers()) {
       WorkerSession destination = sessions.get(transfer.destinationIndex());
-      if (destination.hasCredit()) {
-        destination.loadEstimator.addArrivals(transfer.objectCount(), transfer.load());
+      int objectCount =
+          Math.min(
+              transfer.objectCount(),
+              destinations.getInflowLimit(destination) - inflowCounts[transfer.destinationIndex()]);
+      if (destination.hasCredit() && objectCount > 0) {
+        inflowCounts[transfer.destinationIndex()] += objectCount;
+        destination.loadEstimator.addArrivals(
+            objectCount, transfer.load() * objectCount / transfer.objectCount());
         countsBySource
             .computeIfAbsent(sessions.get(transfer.sourceIndex()), _ -> new LinkedHashMap<>())
-            .put(destination, transfer.objectCount());
+            .put(destination, objectCount);
       }
     }
     countsBySource.forEach(
