@@ -3,6 +3,7 @@ import { spawn } from "node:child_process";
 import { randomBytes } from "node:crypto";
 import fs from "node:fs";
 import http from "node:http";
+import https from "node:https";
 import net from "node:net";
 import os from "node:os";
 import path from "node:path";
@@ -78,16 +79,16 @@ class Proxy {
 
 export class Cluster {
   directory = fs.mkdtempSync(path.join(os.tmpdir(), "leasehold-history-"));
-  agent = new http.Agent({ keepAlive: true });
   launcher = LAUNCHER;
   proxies = [];
   unexpectedExits = [];
 
-  constructor({ storeCount = 1, workerCount = 2, gatewayCount = 0, shardCount = 1, executorCount = 1, hasProxies = false, javaOptions = "" } = {}) {
-    Object.assign(this, { shardCount, executorCount, javaOptions });
+  constructor({ storeCount = 1, workerCount = 2, gatewayCount = 0, shardCount = 1, executorCount = 1, hasProxies = false, hasTls = false, javaOptions = "" } = {}) {
+    Object.assign(this, { shardCount, executorCount, hasTls, javaOptions });
+    this.agent = new (hasTls ? https : http).Agent({ keepAlive: true });
     let port = FIRST_PORT;
     this.workers = Array.from({ length: workerCount }, (_, index) => ({ role: "worker", name: `worker-${index + 1}`, port, httpPort: port++ }));
-    this.stores = Array.from({ length: storeCount }, (_, index) => ({ role: "store", name: `store-${index + 1}`, port: port++, httpPort: port++ }));
+    this.stores = Array.from({ length: storeCount }, (_, index) => ({ role: "store", name: `store-${index + 1}`, port: port++, httpPort: port++, dataDirectory: `${this.directory}/store-${index + 1}` }));
     this.gateways = Array.from({ length: gatewayCount }, (_, index) => ({ role: "gateway", name: `gateway-${index + 1}`, port, httpPort: port++ }));
     /** The nodes to which clients connect. */
     this.endpoints = gatewayCount > 0 ? this.gateways : this.workers;
@@ -118,7 +119,7 @@ export class Cluster {
     args.push("--stores=" + this.stores.map((store) => `${store.name}=127.0.0.1:${store.port}`).join(","));
     for (const proxy of this.proxies) if (proxy.source === node) args.push(`--connect-via=127.0.0.1:${proxy.target.port}=127.0.0.1:${proxy.port}`);
     if (node.role === "worker") args.push(`--admin-token-file=${this.directory}/admin.token`, `--executors=${this.executorCount}`);
-    else if (node.role === "store") args.push("--cluster-id=history", `--shards=${this.shardCount}`, `--data-dir=${this.directory}/${node.name}`, `--http-port=${node.httpPort}`, ...(isBootstrap ? ["--bootstrap"] : []));
+    else if (node.role === "store") args.push("--cluster-id=history", `--shards=${this.shardCount}`, `--data-dir=${node.dataDirectory}`, `--http-port=${node.httpPort}`, ...(isBootstrap ? ["--bootstrap"] : []));
     const logFile = fs.openSync(`${this.directory}/${node.name}.log`, "a");
     const child = spawn(this.launcher, args, { stdio: ["ignore", logFile, logFile], env: { ...process.env, ...node.environment, LEASEHOLD_JAVA_OPTIONS: `${JAVA_OPTIONS} -Djava.io.tmpdir=${this.directory} ${this.javaOptions}` } });
     fs.closeSync(logFile);
@@ -152,7 +153,7 @@ export class Cluster {
     return new Promise((resolve) => {
       const resolveError = (error) => resolve({ status: 0, body: { code: error.code ?? "connection_error" } });
       const authorization = this.token ? { Authorization: `Bearer ${this.token}` } : {};
-      const options = { host: "127.0.0.1", port: node.httpPort, method, path: encodeURI(requestPath), agent: this.agent, signal: AbortSignal.timeout(timeoutMs), headers: { ...authorization, ...headers } };
+      const options = { protocol: this.agent.protocol, host: "127.0.0.1", port: node.httpPort, method, path: encodeURI(requestPath), agent: this.agent, signal: AbortSignal.timeout(timeoutMs), headers: { ...authorization, ...headers } };
       const request = http.request(options, (response) => {
         const chunks = [];
         response.on("data", (chunk) => chunks.push(chunk)).on("error", resolveError).on("end", () => {
@@ -178,6 +179,10 @@ export class Cluster {
       return response.status === 200 && response.body;
     });
     return body.result;
+  }
+
+  listUrls() {
+    return this.endpoints.map((node) => `${this.agent.protocol}//127.0.0.1:${node.port}`);
   }
 
   findRunningWorker() {

@@ -1,6 +1,8 @@
 // Faults and operator actions. Each fault ends with all nodes running and connected.
 import fs from "node:fs";
-import { LAUNCHER, readWorldFiles, sleep } from "./cluster.mjs";
+import { replaceCertificates } from "./certificates.mjs";
+import { LAUNCHER, readWorldFiles, sleep, waitUntil } from "./cluster.mjs";
+import { cutPower } from "./disks.mjs";
 import { createRandom } from "./workload.mjs";
 
 const WORLD_FILES = readWorldFiles(`${import.meta.dirname}/world`);
@@ -77,14 +79,28 @@ export async function injectFaults(cluster, workload, seed, endMs, faultNames) {
   const throttleNode = async (node) => {
     for (const endMs = Date.now() + 15_000; Date.now() < endMs; await sleep(20)) await cluster.pauseNodes([node], 80);
   };
-  const getDataDirectory = (store) => `${cluster.directory}/${store.name}`;
   const restartStore = async (store, changeDirectory) => {
     await cluster.waitUntilReady(cluster.stores);
     await cluster.stopNode(store);
-    changeDirectory(getDataDirectory(store));
+    changeDirectory(store.dataDirectory);
     cluster.startNode(store);
   };
+  const hasDisks = cluster.stores[0].mountPoint ? 1 : 0;
+  /** Sometimes cuts the power again, while the nodes start or just after. */
+  const interruptPower = async (nodes) => {
+    await cutPower(cluster, nodes);
+    nodes.forEach((node) => cluster.startNode(node));
+    if (drawBoolean(0.25)) return sleep(1000 + drawInteger(4000)).then(() => interruptPower(nodes));
+    await cluster.waitUntilReady(cluster.nodes);
+    // The next power loss must meet acknowledged writes, not a backlog of retries.
+    const requests = [...workload.pending];
+    await waitUntil("the requests from before the restart end", 60_000, () => !requests.some((request) => workload.pending.has(request))).catch((error) => record.runViolations.push(`C30: ${error.message}`));
+  };
   const faults = {
+    "power-loss-all": [4 * hasDisks, () => interruptPower(drawElement([cluster.nodes, cluster.stores]))],
+    "power-loss-majority": [3 * hasDisks * replicated, () => interruptPower(cluster.stores.toSpliced(drawInteger(cluster.stores.length), 1))],
+    "power-loss-leader": [2 * hasDisks * replicated, async () => interruptPower([await findLeader()])],
+    "certificate-replacement": [cluster.hasTls ? 4 : 0, () => replaceCertificates(cluster, () => disruptNode(drawElement(cluster.nodes)))],
     "handoff-destination": [3, async () => disruptNode(await startHandoffs())],
     "handoff-source": [3, () => startHandoffs().then(() => disruptNode(drawElement(cluster.workers)))],
     "handoff-leader": [3, () => findLeader().then((leader) => startHandoffs().then(() => disruptNode(leader)))],

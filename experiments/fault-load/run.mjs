@@ -2,15 +2,19 @@
 import fs from "node:fs";
 import { parseArgs } from "node:util";
 import { Cluster, sleep, waitUntil } from "./cluster.mjs";
+import { installCertificates } from "./certificates.mjs";
 import { checkRecord } from "./checker.mjs";
+import { countForcedCollections, forceCollections, getCollectionLogOption } from "./collections.mjs";
+import { createDisk, unmountDisk } from "./disks.mjs";
 import { deployRelease, injectFaults, runOperatorActions } from "./faults.mjs";
 import { checkWalkers, startWalkers, stopMessagesOfWalkers } from "./walkers.mjs";
 import { Workload } from "./workload.mjs";
 
 const defaults = { seed: 1, seconds: 120, rate: 30, stores: 3, workers: 2, gateways: 0, shards: 2, executors: 1, walkers: 0 };
-const { values } = parseArgs({ options: { ...Object.fromEntries([...Object.keys(defaults), "faults", "upgrade-from"].map((name) => [name, { type: "string" }])), ...Object.fromEntries(["control", "bursts", "keys", "large", "overload", "resize", "volatile", "keep"].map((name) => [name, { type: "boolean" }])) } });
+const { values } = parseArgs({ options: { ...Object.fromEntries([...Object.keys(defaults), "faults", "upgrade-from"].map((name) => [name, { type: "string" }])), ...Object.fromEntries(["control", "bursts", "collections", "keys", "large", "overload", "power-loss", "resize", "tls", "volatile", "keep"].map((name) => [name, { type: "boolean" }])) } });
 const { seed, seconds, rate, stores, workers, gateways, shards, executors, walkers } = Object.fromEntries(Object.entries(defaults).map(([name, value]) => [name, Number(values[name] ?? value)]));
-const cluster = new Cluster({ storeCount: stores, workerCount: workers, gatewayCount: gateways, shardCount: shards, executorCount: executors, hasProxies: true });
+const cluster = new Cluster({ storeCount: stores, workerCount: workers, gatewayCount: gateways, shardCount: shards, executorCount: executors, hasProxies: true, hasTls: values.tls });
+if (values.collections) cluster.javaOptions = getCollectionLogOption(cluster);
 cluster.launcher = values["upgrade-from"] ?? cluster.launcher;
 const workload = new Workload(cluster, seed, values);
 const record = Object.assign(workload.record, { runViolations: [] });
@@ -35,12 +39,14 @@ async function checkTickBacklog(id) {
 let status = 2;
 try {
   console.log(`seed ${seed}, directory ${cluster.directory}`);
+  if (values.tls) await installCertificates(cluster);
+  for (const store of values["power-loss"] ? cluster.stores : []) await createDisk(cluster, store);
   await cluster.startNodes();
   await deployRelease(cluster, record, 1);
   await workload.startGeneration(0);
   await startWalkers(cluster, walkers);
   const endMs = Date.now() + seconds * 1000;
-  await Promise.all([workload.runLoad(seconds, rate), ...(values.control ? [] : [injectFaults(cluster, workload, seed, endMs, values.faults?.split(",")), runOperatorActions(cluster, workload, seed, endMs, values.resize)])]);
+  await Promise.all([workload.runLoad(seconds, rate), values.collections && forceCollections(cluster, endMs), ...(values.control ? [] : [injectFaults(cluster, workload, seed, endMs, values.faults?.split(",")), runOperatorActions(cluster, workload, seed, endMs, values.resize)])]);
   cluster.proxies.forEach((proxy) => (proxy.delayMs = 0));
   await Promise.all(workload.pending);
   if (values.resize) {
@@ -70,6 +76,11 @@ try {
   await sleep(3000);
   const letters = Object.values(await cluster.sendAdminRequest("dead-letters")).find(Array.isArray);
   record.runViolations.push(...letters.map((letter) => `C14: dead letter ${JSON.stringify(letter)}`), ...cluster.unexpectedExits);
+  if (values.collections) {
+    const collectionCount = countForcedCollections(cluster);
+    console.log(`${collectionCount} forced collections`);
+    if (collectionCount === 0) record.runViolations.push("COVERAGE: --collections forced no collection");
+  }
   const violations = checkRecord(record);
   console.log(`${record.writes.length} writes, attempts ${countValues(record.writes.flatMap((write) => write.attempts.map((attempt) => attempt.body.code ?? "ok")))}`);
   console.log(`reads ${countValues(record.reads.map((read) => read.body.code ?? "ok"))}, events ${countValues(record.subscriptions.flatMap(({ blocks }) => blocks.map((block) => block.name ?? "position")))}`);
@@ -88,5 +99,6 @@ try {
   console.error(error, cluster.unexpectedExits);
 }
 fs.writeFileSync(`${cluster.directory}/record.json`, JSON.stringify(record));
+for (const store of cluster.stores.filter(({ mountPoint }) => mountPoint)) await cluster.stopNode(store).then(() => unmountDisk(store));
 await cluster.stopNodes({ keepsDirectory: status !== 0 || values.keep });
 process.exit(status);

@@ -1,5 +1,6 @@
 // Generates programs and requests, and records every attempt and event.
 import http from "node:http";
+import https from "node:https";
 import { LeaseholdClient } from "../../clients/typescript/src/index.js";
 import { createUuidV7, sleep } from "./cluster.mjs";
 
@@ -55,7 +56,7 @@ export class Workload {
 
   /** Sends numbered signals, and records which incarnation of the volatile state has shown each. */
   async sendSignals(objectId) {
-    const urls = this.cluster.endpoints.map((node) => `http://127.0.0.1:${node.port}`);
+    const urls = this.cluster.listUrls();
     // Order holds within one connection. Signals that wait for a connection belong to the next one.
     let [connectionNumber, wasConnected] = [0, false];
     const onStatus = ({ connected }) => ([connectionNumber, wasConnected] = [connectionNumber + (wasConnected ? 1 : 0), connected]);
@@ -76,7 +77,7 @@ export class Workload {
 
   /** Records the version and log of each value, and keeps the latest value whole. */
   watchView(objectId, view) {
-    const urls = this.cluster.endpoints.map((node) => `http://127.0.0.1:${node.port}`);
+    const urls = this.cluster.listUrls();
     const client = new LeaseholdClient({ urls, token: this.cluster.token, timeoutMs: 120_000 });
     const watch = { objectId, view, startMs: performance.now(), updates: [] };
     this.record.watches.push(watch);
@@ -188,7 +189,7 @@ export class Workload {
       await new Promise((resolve) => {
         const headers = { Authorization: `Bearer ${this.cluster.token}`, "Last-Event-ID": subscription.position };
         const options = { host: "127.0.0.1", port: this.random.drawElement(this.cluster.endpoints).port, path: encodeURI(`/v1/objects/${objectId}/events`), headers, signal: AbortSignal.timeout(2000 + this.random.drawInteger(15_000)) };
-        http.get(options, (response) => {
+        (this.cluster.hasTls ? https : http).get(options, (response) => {
           let rest = "";
           response.setEncoding("utf8").on("error", resolve).on("close", resolve).on("data", (chunk) => {
             const blocks = (rest + chunk).split("\n\n");
