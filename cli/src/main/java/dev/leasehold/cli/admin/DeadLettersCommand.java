@@ -31,6 +31,7 @@ public final class DeadLettersCommand {
           "id",
           "sender",
           "method",
+          "reason",
           "error");
     }
   }

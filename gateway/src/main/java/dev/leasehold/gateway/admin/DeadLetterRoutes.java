@@ -86,6 +86,7 @@ final class DeadLetterRoutes {
           .put("release", content.release())
           .put("time", Instant.ofEpochMilli(content.timeMillis()).toString())
           .put("code", content.failure().code().getWireName())
+          .put("reason", content.failure().reason())
           .put("error", content.failure().message());
     }
     return RouteResponse.json(

@@ -569,6 +569,7 @@ class OperatorClusterTest {
 
     assertThat(call.join().requireFailure()).contains("terminated");
     JsonNode letter = readJson("dead-letters", "list").at("/deadLetters/0");
+    assertThat(letter.path("reason").asText()).isEqualTo("handler_terminated");
     assertThat(letter.path("error").asText()).contains("call(probe/target, getCountSlowly)");
     runCommand("dead-letters", "discard", letter.path("id").asText()).requireSuccess();
   }
