@@ -49,6 +49,10 @@ final class GatewayLink {
   private int socketId;
   private @Nullable URI gatewayUrl;
   private @Nullable URI alternativeUrl;
+
+  /** The gateway of the running handshake. The two sockets never have one at the same time. */
+  private @Nullable URI handshakeUrl;
+
   private int silentCheckCount;
 
   /** The checks after a message that do not count as silence. A new request ends them. */
@@ -233,6 +237,7 @@ final class GatewayLink {
 
   private void changeState(State next) {
     if (state == State.HANDSHAKING) {
+      setHandshakeUrl(null);
       endHandshake();
     }
     state = next;
@@ -240,9 +245,20 @@ final class GatewayLink {
 
   private void changeAlternativeState(AlternativeState next) {
     if (alternativeState == AlternativeState.HANDSHAKING) {
+      setHandshakeUrl(null);
       endHandshake();
     }
     alternativeState = next;
+  }
+
+  private void setHandshakeUrl(@Nullable URI url) {
+    if (handshakeUrl != null) {
+      environment.handshakes().adjustRunningCount(handshakeUrl, -1);
+    }
+    handshakeUrl = url;
+    if (url != null) {
+      environment.handshakes().adjustRunningCount(url, 1);
+    }
   }
 
   private void endHandshake() {
@@ -266,6 +282,7 @@ final class GatewayLink {
       return;
     }
     gatewayUrl = url;
+    setHandshakeUrl(url);
     environment.pool().connect(socketId, url, client.getToken());
   }
 
@@ -279,6 +296,7 @@ final class GatewayLink {
     if (alternativeUrl == null) {
       onOtherSocketClosed();
     } else {
+      setHandshakeUrl(alternativeUrl);
       environment.pool().connect(~socketId, alternativeUrl, client.getToken());
     }
   }
@@ -292,10 +310,12 @@ final class GatewayLink {
     if (gatewayUrl == null) {
       return urls.get((environment.firstClientIndex() + index) % urls.size());
     }
-    URI url;
-    do {
-      url = urls.get(environment.random().nextInt(urls.size()));
-    } while (url.equals(gatewayUrl) && urls.size() > 1);
-    return url;
+    List<URI> others = urls.stream().filter(url -> !url.equals(gatewayUrl)).toList();
+    List<URI> responsive =
+        others.stream()
+            .filter(url -> !environment.handshakes().hasFullShare(url, others.size()))
+            .toList();
+    List<URI> candidates = !responsive.isEmpty() ? responsive : !others.isEmpty() ? others : urls;
+    return candidates.get(environment.random().nextInt(candidates.size()));
   }
 }

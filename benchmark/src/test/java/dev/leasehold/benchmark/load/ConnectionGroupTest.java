@@ -68,6 +68,37 @@ class ConnectionGroupTest {
   }
 
   @Test
+  void gatewayThatCompletesNoHandshakeDoesNotBlockThoseOfOtherGateways() {
+    int clientCount = 3000;
+    gatewayUrls = List.of(FIRST_URL);
+    group.connectClients(Collections.nCopies(clientCount, new FakeClient()));
+    assertThat(completeHandshakes(FIRST_URL)).isEqualTo(clientCount);
+
+    gatewayUrls = List.of(FIRST_URL, SECOND_URL, URI.create("http://stalled.invalid"));
+    IntStream.range(0, clientCount).forEach(group::onClosed);
+
+    assertThat(completeHandshakes(SECOND_URL))
+        .isGreaterThanOrEqualTo(clientCount - HandshakeQueue.MAX_RUNNING_COUNT);
+  }
+
+  /** Completes the handshakes with {@code url} for 1 s, and returns their number. */
+  private int completeHandshakes(URI url) {
+    int completedCount = 0;
+    for (int millis = 0, index = 0; millis < 1000; millis += 10) {
+      advanceTime(10);
+      for (; index < pool.connectedUrls.size(); index++) {
+        if (pool.connectedUrls.get(index).equals(url)) {
+          connectSocket(pool.connectedSocketIds.get(index));
+          completedCount++;
+        }
+      }
+    }
+    pool.connectedUrls.clear();
+    pool.connectedSocketIds.clear();
+    return completedCount;
+  }
+
+  @Test
   void leavesSilentGatewayAfter600MillisAndCountsThatInTheRecovery() {
     sendCommand();
     statistics.getRecoveryMeter().markSignal("a worker", getTimeNanos());
@@ -265,6 +296,7 @@ class ConnectionGroupTest {
 
   private final class FakePool implements SocketPool {
     final List<URI> connectedUrls = new ArrayList<>();
+    final List<Integer> connectedSocketIds = new ArrayList<>();
     final List<JsonNode> calls = new ArrayList<>();
     final List<Integer> closedSocketIds = new ArrayList<>();
     boolean isStalled;
@@ -280,6 +312,7 @@ class ConnectionGroupTest {
     @Override
     public void connect(int index, URI gatewayUrl, String token) {
       connectedUrls.add(gatewayUrl);
+      connectedSocketIds.add(index);
     }
 
     @Override
