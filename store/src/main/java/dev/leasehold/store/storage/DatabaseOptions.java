@@ -6,6 +6,7 @@ import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompressionType;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
@@ -22,6 +23,10 @@ public final class DatabaseOptions implements AutoCloseable {
   // The heap is half of a node's memory. Direct buffers and the JVM itself need most of the rest.
   private static final int BLOCK_CACHE_HEAP_DIVISOR = 16;
   private static final int MEMTABLES_HEAP_DIVISOR = 8;
+
+  /** Data blocks cannot evict index and filter blocks from this part of the block cache. */
+  private static final double METADATA_CACHE_FRACTION = 0.75;
+
   private static final int MEMTABLE_COUNT = 3;
   private static final int BACKGROUND_JOB_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 8);
@@ -58,7 +63,7 @@ public final class DatabaseOptions implements AutoCloseable {
     memtableAccount = new LRUCache(maxMemtableBytes, 0);
     // A write that the manager stalls would not end after a failed flush, so limitMemtables waits.
     writeBufferManager = new WriteBufferManager(maxMemtableBytes, memtableAccount);
-    cache = new LRUCache(Math.min(MAX_BLOCK_CACHE_BYTES, heapBytes / BLOCK_CACHE_HEAP_DIVISOR), 3);
+    cache = new LRUCache(Math.min(MAX_BLOCK_CACHE_BYTES, heapBytes / BLOCK_CACHE_HEAP_DIVISOR), 3, /* strictCapacityLimit= */ false, METADATA_CACHE_FRACTION);
     filter = new BloomFilter(10);
     writeLimiter = new RateLimiter(PACED_BYTES_PER_SECOND, REFILL_PERIOD_MICROS);
   }
@@ -97,7 +102,13 @@ public final class DatabaseOptions implements AutoCloseable {
             .setBlockCache(cache)
             .setFilterPolicy(filter)
             .setBlockSize(8 << 10)
+            // Without partitions, a lookup would read a file's whole filter and index, which have
+            // megabytes, whenever the cache cannot hold those of all files.
+            .setIndexType(IndexType.kTwoLevelIndexSearch)
+            .setPartitionFilters(true)
+            .setPinTopLevelIndexAndFilter(true)
             .setCacheIndexAndFilterBlocks(true)
+            .setCacheIndexAndFilterBlocksWithHighPriority(true)
             .setPinL0FilterAndIndexBlocksInCache(true);
 
     return new Options()
