@@ -3,6 +3,8 @@ package dev.leasehold.store.shard.state;
 import dev.leasehold.protocol.index.IndexKeys;
 import dev.leasehold.store.group.StorageWriter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * until an object has keys.
  */
 public final class IndexKeyTable {
+  /** The index ID and the first 24 bytes of an entry. */
+  private static final int SORTED_WORD_COUNT = 4;
+
   private byte[] @Nullable [] keys = new byte[0][];
 
   /** What the latest capture, or else the load, found in {@link #keys}. */
@@ -86,7 +91,7 @@ public final class IndexKeyTable {
     return change;
   }
 
-  /** Writes the index rows that differ, in ascending order, which suits RocksDB. */
+  /** Writes the index rows that differ, in nearly ascending order, which suits RocksDB. */
   static void writeRows(
       StorageWriter writer, Int2ObjectMap<Change> changes, IntFunction<String> objectIds) {
     List<byte[]> deletedRows = new ArrayList<>();
@@ -105,10 +110,29 @@ public final class IndexKeyTable {
         deletedRows.addAll(savedRows);
       }
     }
-    deletedRows.sort(Arrays::compareUnsigned);
+    sortByPrefix(deletedRows);
     deletedRows.forEach(writer::delete);
-    addedRows.sort(Arrays::compareUnsigned);
+    sortByPrefix(addedRows);
     addedRows.forEach(row -> writer.put(row, StorageKeys.EMPTY));
+  }
+
+  /** Sorts copies of the prefixes, because a comparison of two rows costs two cache misses. */
+  private static void sortByPrefix(List<byte[]> rows) {
+    long[][] columns = new long[SORTED_WORD_COUNT + 1][rows.size()];
+    for (int index = 0; index < rows.size(); index++) {
+      ByteBuffer prefix =
+          ByteBuffer.wrap(Arrays.copyOfRange(rows.get(index), 1, 1 + SORTED_WORD_COUNT * Long.BYTES));
+      for (int column = 0; column < SORTED_WORD_COUNT; column++) {
+        // The sort is signed.
+        columns[column][index] = prefix.getLong() ^ Long.MIN_VALUE;
+      }
+      columns[SORTED_WORD_COUNT][index] = index;
+    }
+    LongArrays.radixSort(columns);
+    List<byte[]> unsorted = List.copyOf(rows);
+    for (int index = 0; index < rows.size(); index++) {
+      rows.set(index, unsorted.get((int) columns[SORTED_WORD_COUNT][index]));
+    }
   }
 
   private void ensureCapacity(int handle) {
