@@ -1,6 +1,7 @@
 package dev.leasehold.admin.data;
 
 import dev.leasehold.admin.client.AdminClient;
+import dev.leasehold.admin.concurrent.OrderedTasks;
 import dev.leasehold.object.audit.AssetAudit;
 import dev.leasehold.object.audit.AuditReport;
 import dev.leasehold.object.log.ObjectLog;
@@ -18,10 +19,7 @@ public final class Auditor {
     return auditWorld(client, progressListener, (_, _) -> {});
   }
 
-  /**
-   * Also shows each stored object to {@code visitor}, from several threads, before open exchanges
-   * are settled.
-   */
+  /** Also shows each stored object to {@code visitor}, before open exchanges are settled. */
   public static AuditReport auditWorld(
       AdminClient client,
       Consumer<String> progressListener,
@@ -29,19 +27,17 @@ public final class Auditor {
       throws IOException, InterruptedException {
     AssetAudit audit = new AssetAudit();
     Progress progress = new Progress(progressListener, "Read", "objects");
-    try (WorldCut cut = new WorldCut(client)) {
-      cut.runOnAllShards(
-          shardId -> {
-            WorldCut.ObjectCursor cursor = cut.openObjects(shardId);
-            while (cursor.moveNext()) {
-              AuditedObject object = AuditedObject.decodeImage(cursor.getCurrent());
-              visitor.accept(cursor.getCurrent().header(), object.log());
-              synchronized (audit) {
-                object.addTo(audit);
-              }
-              progress.addCount(1);
-            }
-          });
+    try (WorldCut cut = new WorldCut(client);
+        var tasks =
+            new OrderedTasks<>(
+                AuditedObject::decodeImage,
+                object -> {
+                  visitor.accept(object.image().header(), object.log());
+                  object.addTo(audit);
+                  progress.addCount(1);
+                })) {
+      cut.visitObjects((_, image) -> tasks.submitElement(image, image.countLogBytes()));
+      tasks.handleRemainingResults();
     }
     return audit.createReport();
   }

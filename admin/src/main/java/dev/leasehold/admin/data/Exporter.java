@@ -27,12 +27,9 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.security.MessageDigest;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
@@ -124,28 +121,16 @@ public final class Exporter {
 
   private void mergeShards(WorldCut cut, OrderedTasks<ObjectImage, DecodedObject> tasks)
       throws IOException, InterruptedException {
-    PriorityQueue<WorldCut.ObjectCursor> cursors =
-        new PriorityQueue<>(
-            Comparator.comparing(WorldCut.ObjectCursor::getKey, Arrays::compareUnsigned));
-    for (int shardId : cut.getShardMap().getShardIds()) {
-      WorldCut.ObjectCursor cursor = cut.openObjects(shardId);
-      if (cursor.moveNext()) {
-        cursors.add(cursor);
-      }
-    }
     PendingSegments segments = new PendingSegments(spool);
     if (allowsOpenWork) {
       segments.readWrites(cut);
     }
-    while (!cursors.isEmpty()) {
-      WorldCut.ObjectCursor cursor = cursors.remove();
-      addAbsentSegments(segments, cursor.getKey(), tasks);
-      ObjectImage image = segments.applyWrite(cursor.getKey(), cursor.getCurrent());
-      tasks.submitElement(image, image.countLogBytes());
-      if (cursor.moveNext()) {
-        cursors.add(cursor);
-      }
-    }
+    cut.visitObjects(
+        (key, stored) -> {
+          addAbsentSegments(segments, key, tasks);
+          ObjectImage image = segments.applyWrite(key, stored);
+          tasks.submitElement(image, image.countLogBytes());
+        });
     addAbsentSegments(segments, null, tasks);
   }
 

@@ -2,12 +2,15 @@ package dev.leasehold.admin.data;
 
 import dev.leasehold.object.bulk.CheckedBatch;
 import dev.leasehold.object.bulk.ObjectHistory;
+import it.unimi.dsi.fastutil.objects.ObjectArrays;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +40,9 @@ final class ImportIndex {
 
     /** Valid after {@link #assignStages}. */
     List<Entry> inventory = List.of();
+
+    /** The index in {@link #listObjectIds}, once that has been called. */
+    int idRank;
 
     private @Nullable Entry holderEntry;
     private int unrankedItemCount;
@@ -94,7 +100,13 @@ final class ImportIndex {
   /** The IDs are sorted, so that a shard reads and writes adjacent rows of its storage. */
   List<String> listObjectIds() {
     if (sortedIds.size() != size()) {
-      sortedIds = orderedEntries.parallelStream().map(entry -> entry.line.id()).sorted().toList();
+      String[] ids = orderedEntries.stream().map(entry -> entry.line.id()).toArray(String[]::new);
+      int[] order = IntStream.range(0, ids.length).toArray();
+      ObjectArrays.parallelQuickSortIndirect(order, ids);
+      IntStream.range(0, ids.length)
+          .parallel()
+          .forEach(rank -> orderedEntries.get(order[rank]).idRank = rank);
+      sortedIds = Arrays.stream(order).parallel().mapToObj(index -> ids[index]).toList();
     }
     return sortedIds;
   }

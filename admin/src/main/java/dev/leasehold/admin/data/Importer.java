@@ -24,7 +24,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HexFormat;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -347,14 +346,23 @@ public final class Importer {
       if (input.runtimeFile() != null) {
         input.runtimeFile().readHistories(page -> attachHistories(page, spool));
       }
-      readBatches(
-          () -> true, (key, lines) -> sendLines(selectFirstStage(key, lines, spool), progress));
+      LineWindow window =
+          new LineWindow(
+              LineWindow.DEFAULT_MAX_BYTES,
+              client.getConcurrency(),
+              lines -> sendLines(lines, spool, progress));
+      readBatches(() -> true, (key, lines) -> window.addLines(selectFirstStage(key, lines, spool)));
       if (!unwrittenBatches.isEmpty()) {
         throw createChangedInputError(unwrittenBatches.keySet().iterator().next());
       }
+      window.sendLines();
       for (List<Entry> stage : laterStages.values()) {
         existing.checkItemsOfNewHolders(stage.stream().map(entry -> entry.line.id()).toList());
-        writeStage(stage, spool, progress);
+        for (Entry entry : stage) {
+          byte[] json = spool.readValue(requireNonNull(entry.spooledLine));
+          window.addLines(List.of(new LineWindow.Line(entry, json)));
+        }
+        window.sendLines();
       }
     }
     existing.awaitExistingHolders();
@@ -395,45 +403,23 @@ public final class Importer {
   }
 
   /** Returns the lines that can be written at once, and spools the others. */
-  private List<ImportBatch.Line> selectFirstStage(
+  private List<LineWindow.Line> selectFirstStage(
       BatchKey key, List<NumberedLine> lines, Spool spool) throws IOException {
     CheckedLines checked = unwrittenBatches.remove(key);
     if (checked == null || checked.checksum() != computeChecksum(lines)) {
       throw createChangedInputError(key);
     }
-    List<ImportBatch.Line> selected = new ArrayList<>();
+    List<LineWindow.Line> selected = new ArrayList<>();
     for (int lineIndex = 0; lineIndex < lines.size(); lineIndex++) {
       Entry entry = checked.entries().get(lineIndex);
       byte[] json = lines.get(lineIndex).json();
       if (entry.stage == 0) {
-        selected.add(createBatchLine(entry, json, spool));
+        selected.add(new LineWindow.Line(entry, json));
       } else {
         entry.spooledLine = spool.appendValue(json);
       }
     }
     return selected;
-  }
-
-  private void writeStage(List<Entry> stage, Spool spool, Progress progress)
-      throws IOException, InterruptedException {
-    try (TaskGroup requests = new TaskGroup(client.getConcurrency())) {
-      Iterator<Entry> remaining = stage.iterator();
-      while (remaining.hasNext()) {
-        List<ImportBatch.Line> lines = new ArrayList<>();
-        long byteCount = 0;
-        while (remaining.hasNext() && byteCount < LineReader.BATCH_BYTES) {
-          Entry entry = remaining.next();
-          ImportBatch.Line line =
-              createBatchLine(entry, spool.readValue(requireNonNull(entry.spooledLine)), spool);
-          lines.add(line);
-          byteCount +=
-              line.json().length
-                  + line.inventory().stream().mapToLong(item -> item.id().length()).sum();
-        }
-        requests.submitTask(() -> sendLines(lines, progress));
-      }
-      requests.awaitTasks();
-    }
   }
 
   private ImportBatch.Line createBatchLine(Entry entry, byte[] json, Spool spool)
@@ -450,9 +436,13 @@ public final class Importer {
         json, inventory, existing.containsObject(entry.line.holder()), history);
   }
 
-  private void sendLines(List<ImportBatch.Line> lines, Progress progress)
+  private void sendLines(List<LineWindow.Line> lines, Spool spool, Progress progress)
       throws IOException, InterruptedException {
-    List<String> existingIds = converter.importLines(new ImportBatch(lines)).existingObjectIds();
+    List<ImportBatch.Line> batch = new ArrayList<>(lines.size());
+    for (LineWindow.Line line : lines) {
+      batch.add(createBatchLine(line.entry(), line.json(), spool));
+    }
+    List<String> existingIds = converter.importLines(new ImportBatch(batch)).existingObjectIds();
     skippedIds.addAll(existingIds);
     existing.addObjects(existingIds);
     progress.addCount(lines.size());

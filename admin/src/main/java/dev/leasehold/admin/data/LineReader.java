@@ -43,12 +43,16 @@ final class LineReader {
     return new IOException(name + ", line " + lineNumber + ": " + cause);
   }
 
+  /** Returns whether a batch of this size takes another line. */
+  static boolean hasRoom(int lineCount, long byteCount) {
+    return lineCount < MAX_BATCH_LINE_COUNT && byteCount < BATCH_BYTES;
+  }
+
   /** Returns the next lines, or none at the end of the input. */
   List<NumberedLine> readBatch() throws IOException {
     List<NumberedLine> lines = new ArrayList<>();
     int byteCount = 0;
-    while (byteCount < BATCH_BYTES
-        && lines.size() < MAX_BATCH_LINE_COUNT
+    while (hasRoom(lines.size(), byteCount)
         && (start < end || fillBuffer())) {
       byte[] line = readLine();
       if (line.length > 1 && (line[0] == 0 || line[1] == 0 || (line[0] & 0xFE) == 0xFE)) {

@@ -12,9 +12,13 @@ import dev.leasehold.protocol.shard.Frame;
 import dev.leasehold.protocol.shard.ObjectImage;
 import dev.leasehold.protocol.shard.ShardResponse;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -34,8 +38,13 @@ final class WorldCut implements AutoCloseable {
     void runOnShard(int shardId) throws IOException, InterruptedException;
   }
 
+  interface ObjectVisitor {
+    /** {@code key} is the object's ID in UTF-8. */
+    void visitObject(byte[] key, ObjectImage image) throws IOException, InterruptedException;
+  }
+
   /** Iterates over one shard's objects in ascending UTF-8 order of ID. */
-  final class ObjectCursor {
+  private final class ObjectCursor {
     private final int shardId;
     private Iterator<ObjectImage> page = Collections.emptyIterator();
     private byte[] key = new byte[0];
@@ -130,8 +139,26 @@ final class WorldCut implements AutoCloseable {
     return cut.holdMillis();
   }
 
-  ObjectCursor openObjects(int shardId) {
-    return new ObjectCursor(shardId);
+  /** Visits the objects of all shards in ascending UTF-8 order of ID. */
+  void visitObjects(ObjectVisitor visitor) throws IOException, InterruptedException {
+    PriorityQueue<ObjectCursor> cursors =
+        new PriorityQueue<>(Comparator.comparing(ObjectCursor::getKey, Arrays::compareUnsigned));
+    List<ObjectCursor> openedCursors = new ArrayList<>();
+    for (int shardId : getShardMap().getShardIds()) {
+      openedCursors.add(new ObjectCursor(shardId));
+    }
+    for (ObjectCursor cursor : openedCursors) {
+      if (cursor.moveNext()) {
+        cursors.add(cursor);
+      }
+    }
+    while (!cursors.isEmpty()) {
+      ObjectCursor cursor = cursors.remove();
+      visitor.visitObject(cursor.getKey(), cursor.getCurrent());
+      if (cursor.moveNext()) {
+        cursors.add(cursor);
+      }
+    }
   }
 
   /** Returns the next raw entries of a shard or of the control group, or none at the end. */

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import dev.leasehold.object.schedule.ObjectTimer;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +25,7 @@ public final class ObjectLineWriter {
     try (JsonGenerator json = JSON.createGenerator(output)) {
       json.writeStartObject();
       json.writeStringField("id", line.id());
-      writeRawField(json, "state", line.state());
+      writeRawField(json, output, "state", line.state());
       json.writeNumberField("stateVersion", line.stateVersion());
       if (line.holder() != null) {
         json.writeStringField("holder", line.holder());
@@ -46,7 +47,7 @@ public final class ObjectLineWriter {
         json.writeNumberField("tickNumber", line.tickNumber());
       }
       if (!line.timers().isEmpty()) {
-        writeTimers(json, line.timers());
+        writeTimers(json, output, line.timers());
       }
       json.writeEndObject();
       json.writeRaw('\n');
@@ -63,22 +64,25 @@ public final class ObjectLineWriter {
         .array();
   }
 
-  private static void writeTimers(JsonGenerator json, List<ObjectTimer> timers) throws IOException {
+  private static void writeTimers(JsonGenerator json, OutputStream output, List<ObjectTimer> timers) throws IOException {
     json.writeArrayFieldStart("timers");
     for (ObjectTimer timer : timers) {
       json.writeStartObject();
       json.writeStringField("name", timer.name());
       json.writeNumberField("dueTimeMs", timer.dueTimeMillis());
       json.writeStringField("method", timer.method());
-      writeRawField(json, "args", timer.arguments());
+      writeRawField(json, output, "args", timer.arguments());
       json.writeEndObject();
     }
     json.writeEndArray();
   }
 
-  private static void writeRawField(JsonGenerator json, String name, byte[] value)
+  /** Copies {@code value} to the target of {@code json}, which would convert it twice. */
+  private static void writeRawField(JsonGenerator json, OutputStream output, String name, byte[] value)
       throws IOException {
     json.writeFieldName(name);
-    json.writeRawValue(new String(value, UTF_8));
+    json.writeRawValue("");
+    json.flush();
+    output.write(value);
   }
 }
