@@ -46,6 +46,8 @@ public enum Fault {
   SHARD_REMOVE(false),
   /** A new release that migrates the state of every object of the most frequent ticking type. */
   HOT_SWAP(false),
+  /** One cut of {@code backup --follow}. The first such phase copies the whole world. */
+  ARCHIVE(false),
   /** SIGTERM and a new start for one node after another. */
   ROLLING_RESTART(true),
   /** SIGKILL for every node, followed by a start of all. */

@@ -56,8 +56,9 @@ record PhaseSchedule(
     }
     runWarmUp();
     runner.runSteadyStatePhase(getRate(), options.duration(), cluster.getApi().listShardLeaders());
+    var archivePlans = new ArchivePlans(cluster, progress);
     for (Fault fault : options.faults()) {
-      applyFault(fault);
+      applyFault(fault, archivePlans);
     }
     for (WorldOptions.ExternalFault fault : externalFaults) {
       observeExternalFault(fault, fault.getTime(steadyStateEnd));
@@ -115,7 +116,8 @@ record PhaseSchedule(
     };
   }
 
-  private void applyFault(Fault fault) throws IOException, InterruptedException {
+  private void applyFault(Fault fault, ArchivePlans archivePlans)
+      throws IOException, InterruptedException {
     switch (fault) {
       case COLD_START -> {} // It has replaced the warm-up.
       case WORKER_KILL -> failNodes(fault, injector.selectWorkers(1), Failure.KILL);
@@ -163,6 +165,7 @@ record PhaseSchedule(
       case SHARD_REMOVE ->
           runFault(fault, options.faultDuration(), new ShardPlans(cluster.getApi()).planRemoval());
       case HOT_SWAP -> runFault(fault, options.faultDuration(), new PhasePlan(this::swapScripts));
+      case ARCHIVE -> runFault(fault, options.faultDuration(), archivePlans.planCut());
       case ROLLING_RESTART ->
           runFault(fault, options.faultDuration(), injector.planRollingRestart());
       case RESTART ->

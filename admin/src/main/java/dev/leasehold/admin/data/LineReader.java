@@ -52,8 +52,7 @@ final class LineReader {
   List<NumberedLine> readBatch() throws IOException {
     List<NumberedLine> lines = new ArrayList<>();
     int byteCount = 0;
-    while (hasRoom(lines.size(), byteCount)
-        && (start < end || fillBuffer())) {
+    while (hasRoom(lines.size(), byteCount) && (start < end || fillBuffer())) {
       byte[] line = readLine();
       if (line.length > 1 && (line[0] == 0 || line[1] == 0 || (line[0] & 0xFE) == 0xFE)) {
         throw createLineError(

@@ -1,6 +1,7 @@
 package dev.leasehold.benchmark.command;
 
 import dev.leasehold.admin.PrivateFiles;
+import dev.leasehold.benchmark.access.ClusterArguments;
 import dev.leasehold.benchmark.access.OtherInstallation;
 import dev.leasehold.benchmark.access.TargetCluster;
 import dev.leasehold.benchmark.data.DataBenchmark;
@@ -10,7 +11,6 @@ import dev.leasehold.cli.ClusterOptions;
 import dev.leasehold.cli.Installation;
 import dev.leasehold.cli.OutputOptions;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -19,7 +19,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -110,7 +109,7 @@ final class DataBenchCommand implements Callable<Integer> {
               Set.copyOf(operations),
               Objects.requireNonNullElseGet(installationDirectory, Installation::getHomeDirectory)
                   .resolve("bin/leasehold"),
-              formatClusterArguments(cluster, directory),
+              ClusterArguments.formatArguments(cluster, directory),
               directory);
       DataReport report = new DataBenchmark(cluster, options, progress).run();
       output.print(BenchSupport.JSON.valueToTree(report), report.formatText());
@@ -118,22 +117,5 @@ final class DataBenchCommand implements Callable<Integer> {
     } finally {
       PrivateFiles.deleteDirectory(directory);
     }
-  }
-
-  /** Writes the token to a file in {@code directory}, which only its owner can read. */
-  private static List<String> formatClusterArguments(TargetCluster cluster, Path directory)
-      throws IOException {
-    List<String> arguments = new ArrayList<>();
-    arguments.add(
-        cluster.getAdminClient().getUrls().stream()
-            .map(URI::toString)
-            .collect(Collectors.joining(",", "--url=", "")));
-    arguments.add(
-        "--token-file="
-            + Files.writeString(directory.resolve("token"), cluster.getAdminClient().getToken()));
-    if (cluster.getAuthorityFile() != null) {
-      arguments.add("--ca-file=" + cluster.getAuthorityFile());
-    }
-    return arguments;
   }
 }

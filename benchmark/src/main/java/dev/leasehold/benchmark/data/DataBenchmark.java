@@ -51,7 +51,7 @@ public final class DataBenchmark {
       List<String> clusterArguments,
       Path directory) {}
 
-  private static final long POLL_INTERVAL_MILLIS = 20;
+  private static final long POLL_INTERVAL_MILLIS = 100;
   private static final int SAMPLED_OBJECT_COUNT = 100;
 
   private final TargetCluster cluster;

@@ -64,7 +64,8 @@ public final class ObjectLineWriter {
         .array();
   }
 
-  private static void writeTimers(JsonGenerator json, OutputStream output, List<ObjectTimer> timers) throws IOException {
+  private static void writeTimers(JsonGenerator json, OutputStream output, List<ObjectTimer> timers)
+      throws IOException {
     json.writeArrayFieldStart("timers");
     for (ObjectTimer timer : timers) {
       json.writeStartObject();
@@ -78,8 +79,8 @@ public final class ObjectLineWriter {
   }
 
   /** Copies {@code value} to the target of {@code json}, which would convert it twice. */
-  private static void writeRawField(JsonGenerator json, OutputStream output, String name, byte[] value)
-      throws IOException {
+  private static void writeRawField(
+      JsonGenerator json, OutputStream output, String name, byte[] value) throws IOException {
     json.writeFieldName(name);
     json.writeRawValue("");
     json.flush();

@@ -63,7 +63,12 @@ public final class DatabaseOptions implements AutoCloseable {
     memtableAccount = new LRUCache(maxMemtableBytes, 0);
     // A write that the manager stalls would not end after a failed flush, so limitMemtables waits.
     writeBufferManager = new WriteBufferManager(maxMemtableBytes, memtableAccount);
-    cache = new LRUCache(Math.min(MAX_BLOCK_CACHE_BYTES, heapBytes / BLOCK_CACHE_HEAP_DIVISOR), 3, /* strictCapacityLimit= */ false, METADATA_CACHE_FRACTION);
+    cache =
+        new LRUCache(
+            Math.min(MAX_BLOCK_CACHE_BYTES, heapBytes / BLOCK_CACHE_HEAP_DIVISOR),
+            3,
+            /* strictCapacityLimit= */ false,
+            METADATA_CACHE_FRACTION);
     filter = new BloomFilter(10);
     writeLimiter = new RateLimiter(PACED_BYTES_PER_SECOND, REFILL_PERIOD_MICROS);
   }

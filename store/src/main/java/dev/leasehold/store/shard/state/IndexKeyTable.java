@@ -121,7 +121,8 @@ public final class IndexKeyTable {
     long[][] columns = new long[SORTED_WORD_COUNT + 1][rows.size()];
     for (int index = 0; index < rows.size(); index++) {
       ByteBuffer prefix =
-          ByteBuffer.wrap(Arrays.copyOfRange(rows.get(index), 1, 1 + SORTED_WORD_COUNT * Long.BYTES));
+          ByteBuffer.wrap(
+              Arrays.copyOfRange(rows.get(index), 1, 1 + SORTED_WORD_COUNT * Long.BYTES));
       for (int column = 0; column < SORTED_WORD_COUNT; column++) {
         // The sort is signed.
         columns[column][index] = prefix.getLong() ^ Long.MIN_VALUE;
