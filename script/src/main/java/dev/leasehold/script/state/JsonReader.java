@@ -2,6 +2,7 @@ package dev.leasehold.script.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.io.NumberInput;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -26,6 +27,8 @@ public abstract class JsonReader {
   private static final int MAX_DEPTH = 3 * StateTree.MAX_DEPTH + 3;
 
   private static final int MAX_INT_DIGIT_COUNT = 9;
+
+  private static final char REPLACEMENT_CHARACTER = '\uFFFD';
 
   private final byte[] json;
   private int position;
@@ -181,7 +184,7 @@ public abstract class JsonReader {
       return isNegative ? -magnitude : magnitude;
     }
     String text = new String(json, start, position - start, StandardCharsets.ISO_8859_1);
-    double number = Double.parseDouble(text);
+    double number = NumberInput.parseDouble(text, /* useFastParser= */ true);
     if (Double.isInfinite(number)) {
       throw createError("a number within the range of a double");
     } else if (position == integerEnd && Math.abs(number) >= 0x1p53) {
@@ -230,6 +233,11 @@ public abstract class JsonReader {
     if (allBits >= 0) {
       return new String(json, start, end - start, StandardCharsets.ISO_8859_1);
     }
+    String text = new String(json, start, end - start, UTF_8);
+    if (text.indexOf(REPLACEMENT_CHARACTER) < 0) {
+      return text;
+    }
+    // Only a decoder tells malformed input from that character, but creating one costs more.
     try {
       return UTF_8.newDecoder().decode(ByteBuffer.wrap(json, start, end - start)).toString();
     } catch (CharacterCodingException error) {
