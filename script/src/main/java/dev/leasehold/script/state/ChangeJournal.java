@@ -32,15 +32,21 @@ public final class ChangeJournal {
   void recordCommit(List<Change> changes, Linker linker) {
     for (Change change : changes) {
       Node node = change.getNode();
-      if (change.hasKeyChanges()) {
-        restructuredNodes.add(node);
-      } else {
-        change.forEachKey(writtenKeys.computeIfAbsent(node, _ -> new HashSet<>(2))::add);
+      if (node.isReadByView) {
+        recordChange(change);
       }
       evictAncestors(node);
     }
     // The children of a stale node may have other parents, so their changes no longer reach it.
     linker.forEachStaleNode(this::evictAncestors);
+  }
+
+  private void recordChange(Change change) {
+    if (change.hasKeyChanges()) {
+      restructuredNodes.add(change.getNode());
+    } else {
+      change.forEachKey(writtenKeys.computeIfAbsent(change.getNode(), _ -> new HashSet<>(2))::add);
+    }
   }
 
   private void evictAncestors(Node changed) {
@@ -50,15 +56,18 @@ public final class ChangeJournal {
     }
   }
 
-  /** Returns whether a step with {@code reads} could now read anything else. */
+  /**
+   * Returns whether a step with {@code reads} could now read anything else. The step must precede
+   * the collected commits.
+   */
   public boolean affects(StateReads reads) {
-    Map<Node, Set<String>> readKeys = reads.keysByNode();
+    Map<Node, StateReads.NodeKeys> readKeys = reads.getKeysByNode();
     if (intersects(restructuredNodes, readKeys.keySet())) {
       return true;
     }
     for (Node node : (readKeys.size() < writtenKeys.size() ? readKeys : writtenKeys).keySet()) {
-      if (intersects(
-          readKeys.getOrDefault(node, Set.of()), writtenKeys.getOrDefault(node, Set.of()))) {
+      StateReads.NodeKeys read = readKeys.get(node);
+      if (read != null && read.containsAny(writtenKeys.getOrDefault(node, Set.of()))) {
         return true;
       }
     }
@@ -66,7 +75,7 @@ public final class ChangeJournal {
   }
 
   /** Iterates over the smaller set; {@code disjoint} does so for its second argument. */
-  private static <T> boolean intersects(Set<T> first, Set<T> second) {
+  static boolean intersects(Set<?> first, Set<?> second) {
     return first.size() < second.size()
         ? !Collections.disjoint(second, first)
         : !Collections.disjoint(first, second);

@@ -64,6 +64,14 @@ public final class KeyTable {
     return keys[slot];
   }
 
+  /** Returns the keys of a shared table. The caller must not modify them. */
+  public String[] getSharedKeys() {
+    if (!shared) {
+      throw new IllegalStateException("the table is private");
+    }
+    return keys;
+  }
+
   KeyTable createPrivateCopy() {
     KeyTable copy = new KeyTable(Arrays.copyOf(keys, slotCount), false, 0);
     copy.deletedCount = deletedCount;

@@ -67,8 +67,14 @@ public abstract sealed class Node permits ObjectNode, ArrayNode, SortedMapNode, 
   /** Whether the node belongs to a durable handler's copy of the volatile state. */
   public boolean isReadOnlyCopy;
 
-  /** Null unless a {@link ReadRecorder} tracks this node. */
-  @Nullable NodeReads reads;
+  /** Null unless a {@link ReadRecorder} or {@link StateReads} tracks this node. */
+  @Nullable ReadObserver reads;
+
+  /** Whether any {@link StateReads} has ever had this node. */
+  boolean isReadByView;
+
+  /** For views: index into the copies of the state, valid only if the one there names this node. */
+  public int copyIndex;
 
   /**
    * Visits an entry and returns its new value. {@code key} is null in an array, and {@code value}

@@ -7,10 +7,10 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the recorded step has read of one node, as it was when the step began. Each accessor of the
- * node reports here. A write reads its entry first, so the first value of an entry is the original.
+ * What the recorded step has read of one node, as it was when the step began. A write reads its
+ * entry first, so the first value of an entry is the original.
  */
-final class NodeReads {
+final class NodeReads extends ReadObserver {
   /** A byte array is recorded in blocks of this length. */
   static final int BLOCK_BYTES = 64;
 
@@ -24,7 +24,6 @@ final class NodeReads {
   int size;
 
   @Nullable KeyTable keys;
-  @Nullable String path;
   private boolean isAccessed;
   private boolean hasAllEntries;
 
@@ -46,6 +45,7 @@ final class NodeReads {
   }
 
   /** Records the size and, if they are shared, the keys. Returns false between recorded steps. */
+  @Override
   boolean recordAccess() {
     if (recorder.isRecording() && !isAccessed) {
       isAccessed = true;
@@ -62,12 +62,13 @@ final class NodeReads {
     return isAccessed;
   }
 
-  /** Must precede each change of the node, also by other steps. */
+  @Override
   void recordChange() {
     recordAccess();
     isChanged = true;
   }
 
+  @Override
   void recordEntry(Object position, @Nullable Object value) {
     if (recordAccess() && !values.containsKey(position)) {
       values.put(position, value);
@@ -77,6 +78,7 @@ final class NodeReads {
     }
   }
 
+  @Override
   void recordAllEntries() {
     if (!hasAllEntries) {
       hasAllEntries = true;
@@ -84,18 +86,21 @@ final class NodeReads {
     }
   }
 
+  @Override
   void recordSlot(int slot, @Nullable Object value) {
     if (recordAccess() && slot < size) {
       recordEntry(slot, value);
     }
   }
 
+  @Override
   void recordElement(int index, @Nullable Object value) {
     if (recordAccess() && index >= windowStart && index < windowStart + windowLength) {
       recordEntry(windowOrigin + index - windowStart, value);
     }
   }
 
+  @Override
   void recordBytes(byte[] bytes, int offset, int count) {
     for (int block = offset / BLOCK_BYTES; block * BLOCK_BYTES < offset + count; block++) {
       if (recordAccess() && !values.containsKey(block)) {
@@ -105,13 +110,14 @@ final class NodeReads {
     }
   }
 
+  @Override
   void recordPath(String foundPath) {
     if (recordAccess()) {
       path = foundPath;
     }
   }
 
-  /** Must precede the replacement of {@code removedCount} elements of an array. */
+  @Override
   void recordSplice(int index, int removedCount, int insertedCount) {
     if (!recordAccess()) {
       return;
@@ -131,7 +137,7 @@ final class NodeReads {
     windowLength = Math.min(windowLength, index - windowStart);
   }
 
-  /** Declares that an array has its original elements. */
+  @Override
   void resetWindow() {
     windowStart = 0;
     windowOrigin = 0;
@@ -149,20 +155,6 @@ final class NodeReads {
   void markRecorded(long handlerId) {
     recordedHandlerId = handlerId;
     recordedPositions = values.keySet();
-  }
-
-  /** Returns no key for an array or byte array. Requires that the step has changed nothing. */
-  Set<String> listReadKeys() {
-    if (keys == null && !(node instanceof SortedMapNode)) {
-      return Set.of();
-    }
-    String[] readKeys = new String[values.size()];
-    int count = 0;
-    for (Object position : values.keySet()) {
-      readKeys[count++] = keys == null ? (String) position : keys.getKey((Integer) position);
-    }
-    // A key that was deleted and added again can have two slots.
-    return Set.copyOf(Arrays.asList(readKeys));
   }
 
   void endStep() {

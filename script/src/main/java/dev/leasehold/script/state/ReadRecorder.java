@@ -4,10 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,12 +38,6 @@ public final class ReadRecorder {
     tree.root.getSlot(0);
   }
 
-  /** Makes the read-only step that has begun record its reads of {@code other} too. */
-  public void includeTree(StateTree other) {
-    trackNode(other.root);
-    other.root.getSlot(0);
-  }
-
   /** Returns the reads of the step. */
   public byte[] endStep(long handlerId) {
     isRecording = false;
@@ -60,18 +52,6 @@ public final class ReadRecorder {
     }
     accesses.clear();
     return encoder.output.toByteArray();
-  }
-
-  /** Ends a read-only step, instead of {@link #endStep} and {@link #releaseNodes}. */
-  public StateReads endReadOnlyStep() {
-    Map<Node, Set<String>> keysByNode = HashMap.newHashMap(accesses.size());
-    for (NodeReads reads : accesses) {
-      keysByNode.put(reads.node, reads.listReadKeys());
-    }
-    isRecording = false;
-    accesses.clear();
-    releaseNodes();
-    return new StateReads(keysByNode);
   }
 
   public void releaseNodes() {

@@ -16,22 +16,32 @@ final class JsonContainer {
 
   final Object[] values;
   private final int byteCount;
-  private final int hash;
+
+  /** 0 until it is needed, which is only for the elements of changed arrays. */
+  private int hash;
 
   /**
-   * Takes ownership of both arrays.
+   * Takes ownership of {@code values}. Neither array may change afterwards.
    *
    * @throws ViewTooLargeException above {@link #MAX_BYTES}
    */
   JsonContainer(String @Nullable [] keys, Object[] values) {
+    this(keys, values, measureEntries(keys, values));
+  }
+
+  /** {@code entryBytes} is the sum of {@link #measureEntry}. */
+  JsonContainer(String @Nullable [] keys, Object[] values, long entryBytes) {
     this.keys = keys;
     this.values = values;
-    long sum = 2;
+    byteCount = requireWithinLimit(2 + entryBytes);
+  }
+
+  private static long measureEntries(String @Nullable [] keys, Object[] values) {
+    long sum = 0;
     for (int index = 0; index < values.length; index++) {
       sum += measureEntry(keys == null ? null : keys[index], values[index]);
     }
-    byteCount = requireWithinLimit(sum);
-    hash = 31 * Arrays.hashCode(keys) + Arrays.hashCode(values);
+    return sum;
   }
 
   static int requireWithinLimit(long byteCount) {
@@ -59,13 +69,16 @@ final class JsonContainer {
   public boolean equals(@Nullable Object other) {
     return this == other
         || (other instanceof JsonContainer container
-            && hash == container.hash
+            && hashCode() == container.hashCode()
             && Arrays.equals(keys, container.keys)
             && Arrays.equals(values, container.values));
   }
 
   @Override
   public int hashCode() {
+    if (hash == 0) {
+      hash = (31 * Arrays.hashCode(keys) + Arrays.hashCode(values)) | Integer.MIN_VALUE;
+    }
     return hash;
   }
 }

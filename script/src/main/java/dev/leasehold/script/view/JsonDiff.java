@@ -26,6 +26,18 @@ final class JsonDiff {
   /** {@code value} is null in a {@code remove}. */
   record Operation(String name, String path, @Nullable Object value) {}
 
+  /** {@code token} is a key or an index. Only the path of an operation is ever formatted. */
+  private record Path(@Nullable Path parent, Object token) {
+    static final Path ROOT = new Path(null, "");
+
+    /** Returns a JSON Pointer (RFC 6901). */
+    String formatPointer() {
+      return parent == null
+          ? ""
+          : parent.formatPointer() + "/" + token.toString().replace("~", "~0").replace("/", "~1");
+    }
+  }
+
   private final List<Operation> operations = new ArrayList<>();
   private long byteCount;
 
@@ -33,11 +45,11 @@ final class JsonDiff {
 
   static List<Operation> compareValues(Object source, Object target) {
     JsonDiff diff = new JsonDiff();
-    diff.compareAt("", source, target);
+    diff.compareAt(Path.ROOT, source, target);
     return diff.operations;
   }
 
-  private void compareAt(String path, Object source, Object target) {
+  private void compareAt(Path path, Object source, Object target) {
     if (!(source instanceof JsonContainer from
         && target instanceof JsonContainer to
         && (from.keys == null) == (to.keys == null))) {
@@ -61,14 +73,17 @@ final class JsonDiff {
     }
   }
 
-  private void addOperation(String name, String path, @Nullable Object value) {
-    operations.add(new Operation(name, path, value));
+  private void addOperation(String name, Path path, @Nullable Object value) {
+    String pointer = path.formatPointer();
+    operations.add(new Operation(name, pointer, value));
     byteCount +=
-        OPERATION_BYTES + path.length() + (value == null ? 0L : JsonContainer.measureValue(value));
+        OPERATION_BYTES
+            + pointer.length()
+            + (value == null ? 0L : JsonContainer.measureValue(value));
   }
 
   private void compareObjects(
-      String path, String[] sourceKeys, Object[] sources, String[] targetKeys, Object[] targets) {
+      Path path, String[] sourceKeys, Object[] sources, String[] targetKeys, Object[] targets) {
     int mismatch = Arrays.mismatch(sourceKeys, targetKeys);
     int commonCount = mismatch < 0 ? sourceKeys.length : mismatch;
     Map<String, Object> remaining = new LinkedHashMap<>();
@@ -78,24 +93,19 @@ final class JsonDiff {
     for (int index = 0; index < targetKeys.length; index++) {
       Object source = index < commonCount ? sources[index] : remaining.remove(targetKeys[index]);
       if (source == null) {
-        addOperation("add", appendKey(path, targetKeys[index]), targets[index]);
-      } else if (!source.equals(targets[index])) {
-        compareAt(appendKey(path, targetKeys[index]), source, targets[index]);
+        addOperation("add", new Path(path, targetKeys[index]), targets[index]);
+      } else if (source != targets[index]) {
+        compareAt(new Path(path, targetKeys[index]), source, targets[index]);
       }
     }
-    remaining.keySet().forEach(key -> addOperation("remove", appendKey(path, key), null));
-  }
-
-  /** Escapes {@code key} as RFC 6901 requires. */
-  private static String appendKey(String path, String key) {
-    return path + "/" + key.replace("~", "~0").replace("/", "~1");
+    remaining.keySet().forEach(key -> addOperation("remove", new Path(path, key), null));
   }
 
   /**
    * At each mismatch, changes one element, removes elements or inserts elements, whichever the
    * following ones support best. A shortest edit script would take quadratic time.
    */
-  private void compareArrays(String path, Object[] sources, Object[] targets) {
+  private void compareArrays(Path path, Object[] sources, Object[] targets) {
     int sourceEnd = sources.length;
     int targetEnd = targets.length;
     while (sourceEnd > 0
@@ -118,7 +128,7 @@ final class JsonDiff {
     insertElements(path, target, target.countRemaining());
   }
 
-  private void resolveMismatch(String path, Cursor source, Cursor target) {
+  private void resolveMismatch(Path path, Cursor source, Cursor target) {
     long changeScore = scoreSkip(source, 1, target, 1);
     if (changeScore <= ALIGNED_RUN_LENGTH) {
       int removedCount = source.findOffset(target.peekElement(0));
@@ -135,7 +145,7 @@ final class JsonDiff {
         return;
       }
     }
-    compareAt(path + "/" + target.index, source.peekElement(0), target.peekElement(0));
+    compareAt(new Path(path, target.index), source.peekElement(0), target.peekElement(0));
     source.index++;
     target.index++;
   }
@@ -157,17 +167,17 @@ final class JsonDiff {
         - Math.max(sourceCount, targetCount);
   }
 
-  private void removeElements(String path, Cursor source, Cursor target, int count) {
+  private void removeElements(Path path, Cursor source, Cursor target, int count) {
     // From the last one, so that a client moves each later element as few times as possible.
     for (int offset = count - 1; offset >= 0; offset--) {
-      addOperation("remove", path + "/" + (target.index + offset), null);
+      addOperation("remove", new Path(path, target.index + offset), null);
     }
     source.index += count;
   }
 
-  private void insertElements(String path, Cursor target, int count) {
+  private void insertElements(Path path, Cursor target, int count) {
     for (int end = target.index + count; target.index < end; target.index++) {
-      addOperation("add", path + "/" + target.index, target.peekElement(0));
+      addOperation("add", new Path(path, target.index), target.peekElement(0));
     }
   }
 

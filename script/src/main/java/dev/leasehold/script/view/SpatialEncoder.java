@@ -25,6 +25,14 @@ public final class SpatialEncoder {
   private final int[] nextCoordinates = new int[SpatialUpdate.COORDINATES.size()];
   private long unchangedCount;
 
+  // The keys of the latest entity and position, which most others share.
+  private String @Nullable [] entityKeys;
+  private int positionIndex;
+  private String @Nullable [] positionKeys;
+
+  /** For each of {@link #positionKeys}, its index in {@link SpatialUpdate#COORDINATES}, or -1. */
+  private int[] axes = {};
+
   private SpatialEncoder() {}
 
   /** Returns why {@code value} is not that of a spatial view of {@code typeName}, or null. */
@@ -64,9 +72,11 @@ public final class SpatialEncoder {
     int[] coordinates = new int[SpatialUpdate.COORDINATE_COUNT];
     Object[] entities = getPart(value, 0).values;
     int[] samples = new int[Math.min(entities.length, SAMPLE_COUNT)];
+    SpatialEncoder encoder = new SpatialEncoder();
     int count = 0;
     for (int index = 0; index < samples.length; index++) {
-      readCoordinates(toObject(entities[index * entities.length / samples.length]), coordinates);
+      encoder.readCoordinates(
+          toObject(entities[index * entities.length / samples.length]), coordinates);
       if (coordinates[0] != SpatialUpdate.NO_POSITION) {
         samples[count++] = coordinates[0];
       }
@@ -132,14 +142,20 @@ public final class SpatialEncoder {
   }
 
   /** A position may come from a player, so an invalid one hides only its own entity. */
-  private static void readCoordinates(JsonContainer entity, int[] coordinates) {
-    int positionIndex = findPosition(entity);
-    JsonContainer position = positionIndex < 0 ? EMPTY : toObject(entity.values[positionIndex]);
-    String[] keys = requireNonNull(position.keys);
+  private void readCoordinates(JsonContainer entity, int[] coordinates) {
+    JsonContainer position =
+        findPosition(entity) < 0 ? EMPTY : toObject(entity.values[positionIndex]);
+    if (position.keys != positionKeys) {
+      positionKeys = requireNonNull(position.keys);
+      axes = new int[positionKeys.length];
+      for (int index = 0; index < axes.length; index++) {
+        axes[index] = SpatialUpdate.COORDINATES.indexOf(positionKeys[index]);
+      }
+    }
     Arrays.fill(coordinates, 0);
     boolean isValid = position != EMPTY;
-    for (int index = 0; index < keys.length; index++) {
-      int axis = SpatialUpdate.COORDINATES.indexOf(keys[index]);
+    for (int index = 0; index < axes.length; index++) {
+      int axis = axes[index];
       if (axis >= 0) {
         double scaled =
             position.values[index] instanceof Number number
@@ -154,27 +170,31 @@ public final class SpatialEncoder {
     }
   }
 
-  private static int findPosition(JsonContainer entity) {
-    return Arrays.asList(requireNonNull(entity.keys)).indexOf(POSITION);
+  private int findPosition(JsonContainer entity) {
+    if (entity.keys != entityKeys) {
+      entityKeys = requireNonNull(entity.keys);
+      positionIndex = Arrays.asList(entityKeys).indexOf(POSITION);
+    }
+    return positionIndex;
   }
 
-  private static boolean hasEqualProperties(JsonContainer previous, JsonContainer next) {
+  private boolean hasEqualProperties(JsonContainer previous, JsonContainer next) {
     if (!Arrays.equals(previous.keys, next.keys)) {
       return false;
     }
-    int positionIndex = findPosition(next);
+    int skippedIndex = findPosition(next);
     for (int index = 0; index < next.values.length; index++) {
-      if (index != positionIndex && !previous.values[index].equals(next.values[index])) {
+      if (index != skippedIndex && !previous.values[index].equals(next.values[index])) {
         return false;
       }
     }
     return true;
   }
 
-  private static JsonContainer omitPosition(JsonContainer entity) {
-    int positionIndex = findPosition(entity);
+  private JsonContainer omitPosition(JsonContainer entity) {
+    int skippedIndex = findPosition(entity);
     int[] indexes =
-        IntStream.range(0, entity.values.length).filter(index -> index != positionIndex).toArray();
+        IntStream.range(0, entity.values.length).filter(index -> index != skippedIndex).toArray();
     return new JsonContainer(
         Arrays.stream(indexes)
             .mapToObj(index -> requireNonNull(entity.keys)[index])

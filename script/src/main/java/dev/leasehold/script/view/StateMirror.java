@@ -8,19 +8,19 @@ import dev.leasehold.script.state.Node;
 import dev.leasehold.script.state.ObjectNode;
 import dev.leasehold.script.state.SortedMapNode;
 import dev.leasehold.script.state.StateJsonWriter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.ref.ReferenceQueue;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Base64;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Converts state nodes to {@link JsonContainer}s, and keeps each until its subtree changes. A
  * change therefore costs a new container for each level above it, and the rest keeps its identity.
  */
+@SuppressWarnings("ReferenceEquality") // Nodes and references have identity.
 final class StateMirror {
   private static final int HEAP_BYTES_PER_COPY = 192;
   private static final int HEAP_BYTES_PER_ENTRY = 16;
@@ -46,14 +46,19 @@ final class StateMirror {
     }
   }
 
-  private final Map<Node, CopyReference> copies = new HashMap<>();
+  /** By {@link Node#copyIndex}. A zone replaces most of them in each frame, so it needs no hash. */
+  private final List<@Nullable CopyReference> copies = new ArrayList<>();
+
+  private final IntArrayList freeIndexes = new IntArrayList();
   private final ReferenceQueue<JsonContainer> collectedCopies = new ReferenceQueue<>();
   private long heapBytes;
 
   /** Returns false if there was no copy of {@code node}, and thus none of its ancestors. */
   boolean evictCopy(Node node) {
-    CopyReference evicted = copies.remove(node);
+    CopyReference evicted = findReference(node);
     if (evicted != null) {
+      copies.set(node.copyIndex, null);
+      freeIndexes.add(node.copyIndex);
       heapBytes -= evicted.heapBytes;
     }
     return evicted != null;
@@ -62,8 +67,8 @@ final class StateMirror {
   /** Forgets the nodes whose copies no value has any more. */
   void removeCollectedCopies() {
     while (collectedCopies.poll() instanceof CopyReference collected) {
-      if (copies.remove(collected.node, collected)) {
-        heapBytes -= collected.heapBytes;
+      if (findReference(collected.node) == collected) {
+        evictCopy(collected.node);
       }
     }
   }
@@ -74,19 +79,34 @@ final class StateMirror {
 
   /** Gives {@code node} the form that it has in the result of a query. */
   JsonContainer getCopy(Node node) {
-    CopyReference reference = copies.get(node);
+    CopyReference reference = findReference(node);
     JsonContainer copy = reference == null ? null : reference.get();
     if (copy == null) {
       evictCopy(node);
       copy = createCopy(node);
       reference = new CopyReference(node, copy, collectedCopies);
-      copies.put(node, reference);
+      if (freeIndexes.isEmpty()) {
+        freeIndexes.add(copies.size());
+        copies.add(null);
+      }
+      node.copyIndex = freeIndexes.popInt();
+      copies.set(node.copyIndex, reference);
       heapBytes += reference.heapBytes;
     }
     return copy;
   }
 
+  private @Nullable CopyReference findReference(Node node) {
+    CopyReference reference = node.copyIndex < copies.size() ? copies.get(node.copyIndex) : null;
+    return reference != null && reference.node == node ? reference : null;
+  }
+
   private JsonContainer createCopy(Node node) {
+    JsonContainer record =
+        node instanceof ObjectNode object && object.hasSharedKeys() ? copyRecord(object) : null;
+    if (record != null) {
+      return record;
+    }
     if (node instanceof BytesNode bytes) {
       byte[] contents = bytes.read(0, JsonContainer.requireWithinLimit(bytes.size()));
       return wrapValue(StateJsonWriter.BYTES_KEY, Base64.getEncoder().encodeToString(contents));
@@ -96,10 +116,29 @@ final class StateMirror {
     JsonContainer container =
         new JsonContainer(
             node instanceof ObjectNode ? entries.keys.toArray(String[]::new) : null,
-            entries.values.toArray());
+            entries.values.toArray(),
+            entries.byteCount);
     return node instanceof SortedMapNode
         ? wrapValue(StateJsonWriter.SORTED_MAP_KEY, container)
         : container;
+  }
+
+  /** The copy shares the object's keys. Returns null if a value is undefined. */
+  private @Nullable JsonContainer copyRecord(ObjectNode object) {
+    String[] keys = object.getKeys().getSharedKeys();
+    Object[] values = new Object[keys.length];
+    int byteCount = 0;
+    for (int slot = 0; slot < keys.length; slot++) {
+      Object stored = object.getSlot(slot);
+      if (stored == null || stored == Constant.UNDEFINED) {
+        return null;
+      }
+      values[slot] = stored instanceof Node child ? getCopy(child) : stored;
+      byteCount =
+          JsonContainer.requireWithinLimit(
+              byteCount + JsonContainer.measureEntry(keys[slot], values[slot]));
+    }
+    return new JsonContainer(keys, values, byteCount);
   }
 
   private static JsonContainer wrapValue(String key, Object value) {
@@ -111,7 +150,7 @@ final class StateMirror {
     final List<String> keys = new ArrayList<>();
     final List<Object> values = new ArrayList<>();
     private final boolean isSortedMap;
-    private int byteCount;
+    int byteCount;
 
     EntryCollector(Node node) {
       isSortedMap = node instanceof SortedMapNode;

@@ -2,10 +2,9 @@ package dev.leasehold.script.view;
 
 import dev.leasehold.script.StepResult;
 import dev.leasehold.script.state.ChangeJournal;
-import dev.leasehold.script.state.ReadRecorder;
+import dev.leasehold.script.state.StateReads;
 import dev.leasehold.script.state.StateTree;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -36,21 +35,21 @@ public final class ViewEvaluator implements AutoCloseable {
 
   /** Records {@code runView}, which must run one view of the object as a query. */
   public ViewEvaluation evaluateView(Supplier<StepResult> runView) {
-    ReadRecorder recorder = new ReadRecorder(tree);
+    StateReads reads = new StateReads();
     ViewRecording recording =
         new ViewRecording(
             readTree -> {
               volatileTree = readTree;
               readTree.setJournal(journal);
-              recorder.includeTree(readTree);
+              reads.includeTree(readTree);
             });
-    recorder.beginStep(List.of());
+    reads.includeTree(tree);
     installRecording.accept(recording);
     try {
-      return new ViewEvaluation(runView.get(), recorder.endReadOnlyStep(), recording);
+      return new ViewEvaluation(runView.get(), reads, recording);
     } finally {
       installRecording.accept(null);
-      recorder.releaseNodes();
+      reads.endStep();
     }
   }
 
