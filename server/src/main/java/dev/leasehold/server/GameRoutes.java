@@ -12,7 +12,6 @@ import dev.leasehold.protocol.auth.Role;
 import dev.leasehold.protocol.control.ClusterConfiguration;
 import dev.leasehold.protocol.release.PlayerAccess;
 import dev.leasehold.protocol.release.TypeManifest;
-import dev.leasehold.transport.control.ControlClient;
 import java.io.IOException;
 import java.net.URLConnection;
 import java.nio.file.Files;
@@ -39,7 +38,6 @@ public final class GameRoutes {
    * The file routes match every path, so register them last.
    */
   public static void register(Routes routes, Path publicDirectory, ClusterAccess cluster) {
-    ControlClient control = cluster.getControl();
     routes.addPublic(
         "/guest-token",
         request -> {
@@ -49,10 +47,10 @@ public final class GameRoutes {
                 ErrorCode.FORBIDDEN,
                 "Host (" + request.host() + ") must be localhost or a loopback address");
           }
-          ClusterConfiguration configuration = control.getConfiguration();
+          ClusterConfiguration configuration = cluster.fetchConfiguration();
           int release = configuration.settings().activeRelease();
           List<TypeManifest> types =
-              release == 0 ? List.of() : control.fetchRelease(release).join().manifest().types();
+              release == 0 ? List.of() : cluster.fetchRelease(release).manifest().types();
           String player =
               selectGuestType(types, request.getQueryParameter("type"))
                   + "/guest-"

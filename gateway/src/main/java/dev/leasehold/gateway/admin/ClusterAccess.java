@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.leasehold.gateway.ApiException;
 import dev.leasehold.protocol.ErrorCode;
 import dev.leasehold.protocol.ShardMap;
+import dev.leasehold.protocol.control.ClusterConfiguration;
 import dev.leasehold.protocol.control.ControlChange;
 import dev.leasehold.protocol.control.ControlRequest;
 import dev.leasehold.protocol.control.ControlResponse;
@@ -116,10 +117,15 @@ public class ClusterAccess {
   }
 
   public WorldSettings fetchSettings() {
-    return awaitResult(control.fetchConfiguration()).settings();
+    return fetchConfiguration().settings();
   }
 
-  Release fetchRelease(int number) {
+  /** Waits for the control group, whereas this node's own copy is empty just after its start. */
+  public ClusterConfiguration fetchConfiguration() {
+    return awaitResult(control.fetchConfiguration());
+  }
+
+  public Release fetchRelease(int number) {
     return awaitResult(control.fetchRelease(number));
   }
 

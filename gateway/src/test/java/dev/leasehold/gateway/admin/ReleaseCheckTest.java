@@ -250,7 +250,7 @@ class ReleaseCheckTest {
     }
 
     @Override
-    Release fetchRelease(int number) {
+    public Release fetchRelease(int number) {
       return releases.get(number - 1);
     }
 
