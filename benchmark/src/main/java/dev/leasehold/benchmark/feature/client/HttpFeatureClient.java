@@ -1,45 +1,59 @@
 package dev.leasehold.benchmark.feature.client;
 
+import static dev.leasehold.admin.client.AdminClient.JSON;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.admin.client.AdminClient;
-import dev.leasehold.admin.client.HttpClients;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
 import java.net.URI;
-import java.util.List;
+import java.util.concurrent.TimeUnit;
 
-/** Makes calls through the HTTP API, without retries. */
-final class HttpFeatureClient implements FeatureClient {
+/**
+ * Makes calls through the HTTP API, on blocking connections that the JDK keeps alive. Its
+ * asynchronous client would add more time than the server takes.
+ */
+record HttpFeatureClient(URI url, String token) implements FeatureClient {
   private static final String TYPE_ID_PREFIX = "leasehold-type/";
-
-  private final AdminClient client;
-
-  HttpFeatureClient(URI url, String token) {
-    client =
-        new AdminClient(
-            HttpClients.createBuilder(null).executor(Runnable::run).build(), List.of(url), token);
-  }
 
   @Override
   public JsonNode call(Request request) {
+    String prefix =
+        request.object().startsWith(TYPE_ID_PREFIX)
+            ? request.object().replace(TYPE_ID_PREFIX, "/v1/types/") + "/"
+            : AdminClient.formatObjectPath(request.object()) + "/calls/";
     try {
-      JsonNode response =
-          request.object().startsWith(TYPE_ID_PREFIX)
-              ? client.post(
-                  request.object().replace(TYPE_ID_PREFIX, "/v1/types/") + "/" + request.name(),
-                  request.args())
-              : client.call(request.object(), request.name(), request.args(), null);
-      return response.required("result");
+      return postJson(prefix + request.name(), request.args()).required("result");
     } catch (IOException e) {
       throw new UncheckedIOException(e);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new IllegalStateException("Interrupted while calling " + request.object(), e);
+    }
+  }
+
+  private JsonNode postJson(String path, Object body) throws IOException {
+    var connection = (HttpURLConnection) url.resolve(path).toURL().openConnection(Proxy.NO_PROXY);
+    connection.setRequestProperty("Authorization", "Bearer " + token);
+    connection.setRequestProperty("Content-Type", "application/json");
+    connection.setReadTimeout((int) TimeUnit.SECONDS.toMillis(ObservedValue.TIMEOUT_SECONDS));
+    connection.setDoOutput(true);
+    try (OutputStream output = connection.getOutputStream()) {
+      output.write(JSON.writeValueAsBytes(body));
+    }
+    boolean isSuccess = connection.getResponseCode() == HttpURLConnection.HTTP_OK;
+    try (InputStream input =
+        isSuccess ? connection.getInputStream() : connection.getErrorStream()) {
+      String text = new String(input.readAllBytes(), UTF_8);
+      if (!isSuccess) {
+        throw new IOException(path + " failed: " + text);
+      }
+      return JSON.readTree(text);
     }
   }
 
   @Override
-  public void close() {
-    client.shutDownHttpClient();
-  }
+  public void close() {}
 }
