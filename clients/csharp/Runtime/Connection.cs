@@ -200,17 +200,22 @@ namespace Leasehold
                 listener.OnInput(this);
                 message.Write(buffer, 0, part.Count);
                 if (!part.EndOfMessage) continue;
-                DispatchMessage(part.MessageType == WebSocketMessageType.Binary ? ParseUpdate(message.ToArray()) : ParseMessage(message));
+                if (part.MessageType == WebSocketMessageType.Binary) DispatchMessage(ParseUpdate(message.ToArray()));
+                else DispatchText(Encoding.UTF8.GetString(message.GetBuffer(), 0, (int)message.Length));
                 message = new MemoryStream();
                 // Reads of buffered input complete synchronously, and would starve the loop's other work.
                 await Task.Yield();
             }
         }
 
-        private static JObject ParseMessage(MemoryStream message)
+        /// <summary>Mono's WebSocket needs a thread handoff for each message, so the client accepts arrays of them.</summary>
+        private void DispatchText(string text)
         {
-            string text = Encoding.UTF8.GetString(message.GetBuffer(), 0, (int)message.Length);
-            return JObject.Load(new MessageReader(text));
+            var reader = new MessageReader(text);
+            while (!IsClosed && reader.Read())
+            {
+                if (reader.TokenType == JsonToken.StartObject) DispatchMessage(JObject.Load(reader));
+            }
         }
 
         /// <summary>A binary update has a marker, the length and text of the watch's ID, and the changes.</summary>

@@ -139,7 +139,7 @@ namespace Leasehold
             try
             {
                 string token = await getToken();
-                var request = new JObject { ["token"] = token, ["session"] = sessionKey };
+                var request = new JObject { ["token"] = token, ["session"] = sessionKey, ["acceptsBatches"] = true };
                 Connection recipient = tokenRecipient;
                 tokenRecipient = null;
                 recipient?.SendRequest("authenticate", request, response => HandleAuthentication(recipient, response));

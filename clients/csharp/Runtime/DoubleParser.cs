@@ -15,9 +15,14 @@ namespace Leasehold
         private const int MinExponent = -1074;
         private const long InfinityBits = 0x7FFL << FractionBitCount;
 
+        /// <summary>An integer with this many digits, and its divisor, are exact doubles.</summary>
+        private const int MaxExactDigitCount = 15;
+
         /// <param name="literal">A JSON number within the range of a double.</param>
         public static double ParseLiteral(string literal)
         {
+            // A 32-bit process may divide with extended precision, and so round twice.
+            if (Environment.Is64BitProcess && TryParseShortDecimal(literal, out double value)) return value;
             string magnitude = literal.TrimStart('-');
             string[] parts = magnitude.Split('e', 'E');
             int decimalExponent = parts.Length == 1 ? 0 : int.Parse(parts[1], CultureInfo.InvariantCulture);
@@ -29,6 +34,30 @@ namespace Leasehold
             while (bits > 0 && !RoundsAbove(digits, decimalExponent, bits - 1)) bits--;
             while (bits < InfinityBits && RoundsAbove(digits, decimalExponent, bits)) bits++;
             return BitConverter.Int64BitsToDouble(literal[0] == '-' ? bits | long.MinValue : bits);
+        }
+
+        /// <summary>The quotient of two exact doubles is correctly rounded. Returns false for an exponent or more digits.</summary>
+        private static bool TryParseShortDecimal(string literal, out double value)
+        {
+            value = 0;
+            long digits = 0;
+            long divisor = 1;
+            int digitCount = 0;
+            bool isInFraction = false;
+            for (int index = literal[0] == '-' ? 1 : 0; index < literal.Length; index++)
+            {
+                char character = literal[index];
+                if (character == '.')
+                {
+                    isInFraction = true;
+                    continue;
+                }
+                if (character < '0' || character > '9' || ++digitCount > MaxExactDigitCount) return false;
+                digits = 10 * digits + (character - '0');
+                if (isInFraction) divisor *= 10;
+            }
+            value = (double)digits / (literal[0] == '-' ? -divisor : divisor);
+            return true;
         }
 
         /// <summary>

@@ -1,4 +1,3 @@
-using System;
 using System.IO;
 using System.Text.RegularExpressions;
 using Newtonsoft.Json;
@@ -11,8 +10,6 @@ namespace Leasehold
     /// </summary>
     internal sealed class MessageReader : JsonTextReader
     {
-        private static readonly char[] NumberStarts = "-0123456789".ToCharArray();
-
         private readonly string text;
         private readonly bool mayHaveEscapedSurrogate;
 
@@ -24,7 +21,7 @@ namespace Leasehold
         public MessageReader(string text) : base(new StringReader(text))
         {
             this.text = text;
-            mayHaveEscapedSurrogate = text.IndexOf(@"\ud", StringComparison.OrdinalIgnoreCase) >= 0;
+            mayHaveEscapedSurrogate = MayHaveEscapedSurrogate(text);
             // By default, the reader rewrites strings that look like dates, and limits the depth to 64.
             DateParseHandling = DateParseHandling.None;
             MaxDepth = null;
@@ -38,34 +35,54 @@ namespace Leasehold
             if (!base.Read()) return false;
             if (TokenType == JsonToken.String || TokenType == JsonToken.PropertyName)
             {
-                string literal = ReadStringLiteral();
+                int startIndex = SkipString();
                 // Each escape sequence of JSON has the same meaning here.
-                if (mayHaveEscapedSurrogate) exactValue = Regex.Unescape(literal);
+                if (mayHaveEscapedSurrogate) exactValue = Regex.Unescape(text.Substring(startIndex, endIndex - 1 - startIndex));
             }
             else if (TokenType == JsonToken.Integer || TokenType == JsonToken.Float)
             {
-                string literal = ReadNumberLiteral();
-                if (TokenType == JsonToken.Float) exactValue = DoubleParser.ParseLiteral(literal);
+                int startIndex = SkipNumber();
+                if (TokenType == JsonToken.Float) exactValue = DoubleParser.ParseLiteral(text.Substring(startIndex, endIndex - startIndex));
             }
             return true;
         }
 
-        private string ReadNumberLiteral()
+        /// <summary>Mono searches for a character many times faster than for a string.</summary>
+        private static bool MayHaveEscapedSurrogate(string text)
         {
-            int startIndex = text.IndexOfAny(NumberStarts, endIndex);
-            endIndex = startIndex;
-            while (endIndex < text.Length && "0123456789+-.eE".IndexOf(text[endIndex]) >= 0) endIndex++;
-            return text.Substring(startIndex, endIndex - startIndex);
+            for (int index = text.IndexOf('\\'); index >= 0 && index + 2 < text.Length; index = text.IndexOf('\\', index + 2))
+            {
+                if (text[index + 1] == 'u' && char.ToLowerInvariant(text[index + 2]) == 'd') return true;
+            }
+            return false;
         }
 
-        /// <summary>Returns the source of the next string or key, without its quotes.</summary>
-        private string ReadStringLiteral()
+        private static bool IsNumberStart(char character) => (character >= '0' && character <= '9') || character == '-';
+
+        /// <summary>Advances past the next number, and returns the index of its first character.</summary>
+        private int SkipNumber()
         {
-            int startIndex = text.IndexOf('"', endIndex) + 1;
+            int startIndex = endIndex;
+            while (!IsNumberStart(text[startIndex])) startIndex++;
+            int index = startIndex;
+            for (; index < text.Length; index++)
+            {
+                char character = text[index];
+                if (!IsNumberStart(character) && character != '.' && character != 'e' && character != 'E' && character != '+') break;
+            }
+            endIndex = index;
+            return startIndex;
+        }
+
+        /// <summary>Advances past the next string or key, and returns the index after its opening quote.</summary>
+        private int SkipString()
+        {
+            while (text[endIndex] != '"') endIndex++;
+            int startIndex = endIndex + 1;
             int index = startIndex;
             while (text[index] != '"') index += text[index] == '\\' ? 2 : 1;
             endIndex = index + 1;
-            return text.Substring(startIndex, index - startIndex);
+            return startIndex;
         }
     }
 }

@@ -47,6 +47,12 @@ internal static class ClientTest
                 .ToArray();
             double[] echoes = (await client.CallAsync("visitor/cs-doubles", "echo", values)).ConvertTo<double[]>();
             for (int index = 0; index < values.Length; index++) AssertEqual(values[index], echoes[index]);
+            for (int count = 0; count < 10000; count++)
+            {
+                string literal = $"{random.Next(-99999999, 99999999)}.{random.Next(9999999)}";
+                // An exponent selects the general algorithm.
+                AssertEqual(DoubleParser.ParseLiteral(literal + "e0"), DoubleParser.ParseLiteral(literal));
+            }
         }
     }
 

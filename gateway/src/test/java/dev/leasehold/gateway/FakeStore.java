@@ -54,13 +54,24 @@ public final class FakeStore implements Network, Connection {
 
   /** Emits the next event of {@code orc/1}, and returns once it has its number. */
   public void emitEvent(String name, String dataJson) {
-    byte[] payload = ObjectEvent.CODEC.encode(new ObjectEvent(name, dataJson.getBytes(UTF_8)));
+    emitEvents(name, List.of(dataJson));
+  }
+
+  /** Sends the events in one message. */
+  public void emitEvents(String name, List<String> dataTexts) {
     CompletableFuture.runAsync(
             () ->
                 sendToGateway(
                     new GatewayMessage.Results(
                         List.of(),
-                        List.of(new GatewayMessage.Event("orc/1", ++eventCount, payload)))),
+                        dataTexts.stream()
+                            .map(
+                                json ->
+                                    ObjectEvent.CODEC.encode(
+                                        new ObjectEvent(name, json.getBytes(UTF_8))))
+                            .map(
+                                payload -> new GatewayMessage.Event("orc/1", ++eventCount, payload))
+                            .toList())),
             loop)
         .join();
   }

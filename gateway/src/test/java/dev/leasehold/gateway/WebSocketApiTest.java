@@ -14,6 +14,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -143,6 +145,29 @@ class WebSocketApiTest {
     assertThat(parts).hasSizeGreaterThan(10);
     assertThat(String.join("", parts))
         .isEqualTo("{\"id\":1,\"result\":\"" + text + "\",\"version\":7}");
+  }
+
+  @Test
+  void joinsSmallMessagesIntoArraysAndKeepsTheOrder() throws Exception {
+    List<String> texts =
+        IntStream.range(0, 600)
+            .mapToObj(index -> "x".repeat(index == 300 ? 9000 : index % 50))
+            .toList();
+    service.exchangeMessage(
+        "{'id':1,'op':'authenticate','acceptsBatches':true,'token':'"
+            + gateway.issueToken(Role.SERVICE)
+            + "'}");
+    service.exchangeMessage(SUBSCRIBE);
+    gateway.store.emitEvents("said", texts.stream().map(text -> '"' + text + '"').toList());
+    List<String> receivedTexts = new ArrayList<>();
+    int frameCount = 0;
+    for (; receivedTexts.size() < texts.size(); frameCount++) {
+      JsonNode frame = service.readMessage();
+      (frame.isArray() ? frame.valueStream() : Stream.of(frame))
+          .forEach(event -> receivedTexts.add(event.required("data").textValue()));
+    }
+    assertThat(receivedTexts).isEqualTo(texts);
+    assertThat(frameCount).isLessThan(30);
   }
 
   @Test

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -227,28 +228,36 @@ final class Connection {
     }
   }
 
-  private void dispatchMessage(String text) {
+  private void dispatchText(String text) {
     try {
-      JsonNode message = Json.parseText(text);
-      if (!message.has("id")) {
-        listener.onNotification(message);
-        return;
-      }
-      PendingRequest request = requests.remove(message.path("id").asLong());
-      if (request != null) {
-        confirmedLength = Math.max(confirmedLength, request.endOffset());
-        long elapsedMillis = NANOSECONDS.toMillis(System.nanoTime() - request.sentAtNanos());
-        roundTripMillis =
-            Math.min(
-                Math.max(elapsedMillis, (long) (ROUND_TRIP_DECAY * roundTripMillis)),
-                request.isImmediate() ? MAX_ROUND_TRIP_MILLIS : roundTripMillis);
-        request.handler().accept(message);
+      JsonNode content = Json.parseText(text);
+      for (JsonNode message : content.isArray() ? content : List.of(content)) {
+        if (!closed) {
+          dispatchMessage(message);
+        }
       }
     } catch (JsonProcessingException e) {
       fail("malformed message: " + e.getOriginalMessage());
     } catch (RuntimeException e) {
       // The next connection resends the calls and resumes the subscriptions.
       fail("cannot handle a message: " + e);
+    }
+  }
+
+  private void dispatchMessage(JsonNode message) {
+    if (!message.has("id")) {
+      listener.onNotification(message);
+      return;
+    }
+    PendingRequest request = requests.remove(message.path("id").asLong());
+    if (request != null) {
+      confirmedLength = Math.max(confirmedLength, request.endOffset());
+      long elapsedMillis = NANOSECONDS.toMillis(System.nanoTime() - request.sentAtNanos());
+      roundTripMillis =
+          Math.min(
+              Math.max(elapsedMillis, (long) (ROUND_TRIP_DECAY * roundTripMillis)),
+              request.isImmediate() ? MAX_ROUND_TRIP_MILLIS : roundTripMillis);
+      request.handler().accept(message);
     }
   }
 
@@ -274,11 +283,12 @@ final class Connection {
       return receivePart(
           webSocket,
           () -> {
-            partialText.append(data);
+            // A builder copies a CharBuffer one character at a time.
+            partialText.append(data.toString());
             if (last) {
               String text = partialText.toString();
               partialText.setLength(0);
-              dispatchMessage(text);
+              dispatchText(text);
             }
           });
     }

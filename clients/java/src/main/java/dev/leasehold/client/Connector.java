@@ -172,7 +172,8 @@ final class Connector implements Connection.Listener {
                 recipient.sendRequest(
                     Json.createRequest("authenticate")
                         .put("token", token)
-                        .put("session", sessionKey),
+                        .put("session", sessionKey)
+                        .put("acceptsBatches", true),
                     response -> handleAuthentication(recipient, response));
               }
             },

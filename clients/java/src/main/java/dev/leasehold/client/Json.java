@@ -3,6 +3,7 @@ package dev.leasehold.client;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -25,6 +26,7 @@ final class Json {
                   // it.
                   .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
                   .streamReadConstraints(READ_LIMITS)
+                  .enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER)
                   .addDecorator((factory, generator) -> new FiniteNumberGenerator(generator))
                   .build())
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
@@ -39,6 +41,9 @@ final class Json {
 
   /** Jackson accepts an unpaired surrogate in a key only if it is not escaped. */
   static JsonNode parseText(String text) throws JsonProcessingException {
+    if (!text.contains("\\u")) {
+      return READER.readTree(text);
+    }
     return READER.readTree(
         ESCAPE
             .matcher(text)

@@ -23,6 +23,7 @@ final class WebSocketRequest {
   @Nullable String token;
   @Nullable String sessionKey;
   boolean acceptsParts;
+  boolean acceptsBatches;
   long afterNumber = Subscription.FROM_NOW;
 
   private byte @Nullable [] idJson;
@@ -126,6 +127,7 @@ final class WebSocketRequest {
         case "session" -> sessionKey = readString(parser);
         case "token" -> token = readString(parser);
         case "acceptsParts" -> acceptsParts = parser.currentToken() == JsonToken.VALUE_TRUE;
+        case "acceptsBatches" -> acceptsBatches = parser.currentToken() == JsonToken.VALUE_TRUE;
         default -> parser.skipChildren();
       }
     }

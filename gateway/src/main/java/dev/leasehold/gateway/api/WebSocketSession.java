@@ -337,6 +337,9 @@ final class WebSocketSession implements WebSocketConnection.Listener {
     if (request.acceptsParts) {
       socket.enableParts();
     }
+    if (request.acceptsBatches) {
+      socket.enableBatches();
+    }
     socket.sendMessage(
         beginResult(request.getIdJson())
             .putString("role", next.role().getExternalName())

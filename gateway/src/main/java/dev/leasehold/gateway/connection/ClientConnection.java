@@ -51,6 +51,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
   private ChannelOutboundInvoker byteOutput;
 
   private @Nullable Future<?> timer;
+  private @Nullable Runnable flushAction;
   private long timerRunNanos;
   private long inputBytes;
   private int unflushedBytes;
@@ -109,6 +110,16 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
     recordGrowth(byteCount + WRITE_OVERHEAD_BYTES);
     return written;
+  }
+
+  /** Returns whether output was written in this loop iteration, so that a flush follows. */
+  public boolean isFlushScheduled() {
+    return isFlushScheduled;
+  }
+
+  /** Runs {@code action} once, before the scheduled flush, which includes what it writes. */
+  public void runBeforeFlush(Runnable action) {
+    flushAction = action;
   }
 
   /**
@@ -191,6 +202,11 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
   }
 
   void flushOutput() {
+    Runnable action = flushAction;
+    if (action != null) {
+      flushAction = null;
+      action.run();
+    }
     isFlushScheduled = false;
     unflushedBytes = 0;
     byteOutput.flush();

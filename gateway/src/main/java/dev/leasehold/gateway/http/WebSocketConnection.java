@@ -83,8 +83,13 @@ public final class WebSocketConnection extends SimpleChannelInboundHandler<WebSo
   private final ClientConnection connection;
   private final Listener listener;
   private @Nullable ByteWriter fragments;
+
+  /** The beginning of an array of messages, which precedes all later output. */
+  private @Nullable ByteBuf batch;
+
   private int frameCount;
   private boolean sendsParts;
+  private boolean sendsBatches;
   private boolean isClosing;
   private boolean isPaused;
   private boolean isInDebt;
@@ -128,8 +133,7 @@ public final class WebSocketConnection extends SimpleChannelInboundHandler<WebSo
 
   /** Returns a writer for a message of about {@code expectedBytes}. */
   public JsonOutput createMessage(int expectedBytes) {
-    ByteBuf buffer = connection.getChannel().alloc().buffer(SHORT_HEADER_BYTES + expectedBytes);
-    return new JsonOutput(buffer.setIndex(SHORT_HEADER_BYTES, SHORT_HEADER_BYTES));
+    return new JsonOutput(allocateFrame(expectedBytes));
   }
 
   /** Sends later large messages in parts, because a browser reports no progress within one. */
@@ -137,12 +141,23 @@ public final class WebSocketConnection extends SimpleChannelInboundHandler<WebSo
     sendsParts = true;
   }
 
+  /**
+   * Joins the small messages that follow the first of a loop iteration into arrays, because some
+   * WebSocket libraries need a thread handoff or a system call for each message.
+   */
+  public void enableBatches() {
+    sendsBatches = true;
+  }
+
   /** {@code message} must come from {@link #createMessage}. */
   public void sendMessage(JsonOutput message) {
     ByteBuf text = message.finish();
     if (text.readableBytes() <= MAX_PART_BYTES && !isClosing) {
-      prependFrameHeader(text, FINAL_TEXT_FRAME);
-      connection.write(text, text.readableBytes());
+      if (sendsBatches && connection.isFlushScheduled()) {
+        addToBatch(text);
+      } else {
+        sendShortFrame(text, FINAL_TEXT_FRAME);
+      }
       return;
     }
     while (sendsParts && text.readableBytes() > MAX_PART_BYTES) {
@@ -176,18 +191,14 @@ public final class WebSocketConnection extends SimpleChannelInboundHandler<WebSo
   /** Sends {@code changes} of the watch {@code idJson}, which has at most 255 bytes. */
   public void sendBinaryUpdate(byte[] idJson, ByteWriter changes) {
     ByteBuf message =
-        connection
-            .getChannel()
-            .alloc()
-            .buffer(SHORT_HEADER_BYTES + 2 + idJson.length + changes.size())
-            .setIndex(SHORT_HEADER_BYTES, SHORT_HEADER_BYTES)
+        allocateFrame(2 + idJson.length + changes.size())
             .writeByte(BINARY_UPDATE_MARKER)
             .writeByte(idJson.length)
             .writeBytes(idJson)
             .writeBytes(changes.getBuffer(), 0, changes.size());
     if (message.readableBytes() <= MAX_PART_BYTES && !isClosing) {
-      prependFrameHeader(message, FINAL_BINARY_FRAME);
-      connection.write(message, message.readableBytes());
+      endBatch();
+      sendShortFrame(message, FINAL_BINARY_FRAME);
     } else {
       sendFrame(new BinaryWebSocketFrame(message));
     }
@@ -336,20 +347,53 @@ public final class WebSocketConnection extends SimpleChannelInboundHandler<WebSo
     }
   }
 
+  private void addToBatch(ByteBuf text) {
+    if (batch != null && batch.readableBytes() + text.readableBytes() + 2 > MAX_PART_BYTES) {
+      endBatch();
+    }
+    if (batch == null) {
+      batch = allocateFrame(4 * text.readableBytes()).writeByte('[');
+      connection.runBeforeFlush(this::endBatch);
+    } else {
+      batch.writeByte(',');
+    }
+    batch.writeBytes(text);
+    text.release();
+  }
+
+  private void endBatch() {
+    ByteBuf text = batch;
+    if (text != null) {
+      batch = null;
+      sendShortFrame(text.writeByte(']'), FINAL_TEXT_FRAME);
+    }
+  }
+
+  /** Returns an empty buffer with room for the header of {@link #sendShortFrame}. */
+  private ByteBuf allocateFrame(int expectedBytes) {
+    return connection
+        .getChannel()
+        .alloc()
+        .buffer(SHORT_HEADER_BYTES + expectedBytes)
+        .setIndex(SHORT_HEADER_BYTES, SHORT_HEADER_BYTES);
+  }
+
   /** Netty's encoder would allocate a second buffer, and copy the text or write both. */
-  private static void prependFrameHeader(ByteBuf text, int firstByte) {
+  private void sendShortFrame(ByteBuf text, int firstByte) {
     int length = text.readableBytes();
     if (length < SHORT_LENGTH_MARKER) {
       text.setByte(2, firstByte).setByte(3, length).readerIndex(2);
     } else {
       text.setByte(0, firstByte).setByte(1, SHORT_LENGTH_MARKER).setShort(2, length).readerIndex(0);
     }
+    connection.write(text, text.readableBytes());
   }
 
   private void sendFrame(WebSocketFrame frame) {
     if (isClosing) {
       frame.release();
     } else {
+      endBatch();
       connection.write(frame, frame.content().readableBytes());
     }
   }
