@@ -6,11 +6,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
 
 /** Collects what the transactions of a {@link StateTree} have committed since {@link #clear}. */
 public final class ChangeJournal {
-  private final Predicate<Node> evictCopy;
+  private final Consumer<Node> onChange;
 
   /** The written keys of the objects and sorted maps that have kept their set of keys. */
   private Map<Node, Set<String>> writtenKeys = new HashMap<>();
@@ -21,11 +21,10 @@ public final class ChangeJournal {
   /**
    * Creates a journal for {@link StateTree#setJournal}.
    *
-   * @param evictCopy gets each node whose subtree has changed, and then its ancestors until it
-   *     returns false
+   * @param onChange gets each node whose own entries have changed, or that has become stale
    */
-  public ChangeJournal(Predicate<Node> evictCopy) {
-    this.evictCopy = evictCopy;
+  public ChangeJournal(Consumer<Node> onChange) {
+    this.onChange = onChange;
   }
 
   /** Must precede {@link Change#finish}. */
@@ -35,10 +34,10 @@ public final class ChangeJournal {
       if (node.isReadByView) {
         recordChange(change);
       }
-      evictAncestors(node);
+      onChange.accept(node);
     }
     // The children of a stale node may have other parents, so their changes no longer reach it.
-    linker.forEachStaleNode(this::evictAncestors);
+    linker.forEachStaleNode(onChange);
   }
 
   private void recordChange(Change change) {
@@ -46,13 +45,6 @@ public final class ChangeJournal {
       restructuredNodes.add(change.getNode());
     } else {
       change.forEachKey(writtenKeys.computeIfAbsent(change.getNode(), _ -> new HashSet<>(2))::add);
-    }
-  }
-
-  private void evictAncestors(Node changed) {
-    Node node = changed;
-    while (node != null && evictCopy.test(node)) {
-      node = node.parent;
     }
   }
 

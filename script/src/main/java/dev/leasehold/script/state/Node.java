@@ -112,6 +112,10 @@ public abstract sealed class Node permits ObjectNode, ArrayNode, SortedMapNode, 
     return id;
   }
 
+  public final @Nullable Node getParent() {
+    return parent;
+  }
+
   /** Reads the operands of the operation {@code code}, and returns whether a value follows them. */
   abstract boolean skipOperands(int code, ValueDecoder decoder);
 

@@ -11,6 +11,11 @@ final class JsonContainer {
   /** The limit of {@link #measureValue} for a view. */
   static final int MAX_BYTES = 1 << 20;
 
+  private static final int BRACKET_BYTES = 2;
+
+  /** Comparing a smaller container costs less than hashing it. */
+  private static final int MIN_HASHED_BYTES = 256;
+
   /** Null for an array. */
   final String @Nullable [] keys;
 
@@ -33,7 +38,7 @@ final class JsonContainer {
   JsonContainer(String @Nullable [] keys, Object[] values, long entryBytes) {
     this.keys = keys;
     this.values = values;
-    byteCount = requireWithinLimit(2 + entryBytes);
+    byteCount = requireWithinLimit(BRACKET_BYTES + entryBytes);
   }
 
   private static long measureEntries(String @Nullable [] keys, Object[] values) {
@@ -42,6 +47,10 @@ final class JsonContainer {
       sum += measureEntry(keys == null ? null : keys[index], values[index]);
     }
     return sum;
+  }
+
+  int getEntryBytes() {
+    return byteCount - BRACKET_BYTES;
   }
 
   static int requireWithinLimit(long byteCount) {
@@ -69,7 +78,8 @@ final class JsonContainer {
   public boolean equals(@Nullable Object other) {
     return this == other
         || (other instanceof JsonContainer container
-            && hashCode() == container.hashCode()
+            && byteCount == container.byteCount
+            && (byteCount < MIN_HASHED_BYTES || hashCode() == container.hashCode())
             && Arrays.equals(keys, container.keys)
             && Arrays.equals(values, container.values));
   }

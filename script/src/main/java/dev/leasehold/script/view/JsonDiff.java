@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,14 +111,14 @@ final class JsonDiff {
     int targetEnd = targets.length;
     while (sourceEnd > 0
         && targetEnd > 0
-        && sources[sourceEnd - 1].equals(targets[targetEnd - 1])) {
+        && Objects.equals(sources[sourceEnd - 1], targets[targetEnd - 1])) {
       sourceEnd--;
       targetEnd--;
     }
     Cursor source = new Cursor(sources, sourceEnd);
     Cursor target = new Cursor(targets, targetEnd);
     while (source.countRemaining() > 0 && target.countRemaining() > 0) {
-      if (source.peekElement(0).equals(target.peekElement(0))) {
+      if (Objects.equals(source.peekElement(0), target.peekElement(0))) {
         source.index++;
         target.index++;
       } else {

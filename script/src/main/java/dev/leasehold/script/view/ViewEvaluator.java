@@ -18,7 +18,7 @@ public final class ViewEvaluator implements AutoCloseable {
   private final StateTree tree;
   private final Consumer<@Nullable ViewRecording> installRecording;
   private final StateMirror mirror = new StateMirror();
-  private final ChangeJournal journal = new ChangeJournal(mirror::evictCopy);
+  private final ChangeJournal journal = new ChangeJournal(mirror::invalidateCopies);
 
   /** Null until a view has read the volatile state. */
   private @Nullable StateTree volatileTree;

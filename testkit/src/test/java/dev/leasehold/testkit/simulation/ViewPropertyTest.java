@@ -83,6 +83,13 @@ class ViewPropertyTest extends WatchTestBase {
             if (random(8) === 0) state.bytes.write(random(4), [random(256)]);
             if (random(8) === 0) throw new Error("undone");
           },
+          widenContainers({ state }) {
+            for (let index = 0; index < 70; index++) {
+              state.list.push({ cells: createRows(index % 20 ? 1 : 20) });
+              state.large["k" + index] = createRows(index % 20 ? 1 : 20);
+              state.map.set("k" + index, { index });
+            }
+          },
           async restoreDetachedParent(ctx) {
             const original = ctx.state.rows;
             ctx.state.rows = [...original];
@@ -156,6 +163,14 @@ class ViewPropertyTest extends WatchTestBase {
                 assertThat(watcher.updates)
                     .filteredOn(update -> update.patch() == null)
                     .hasSize(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {5, 6})
+  void keepsWatchesOfWideContainersEqualToTheirQueries(long seed) {
+    callMethod("box/1", "widenContainers", "{}");
+
+    keepsEveryWatchEqualToItsQuery(seed);
   }
 
   @Test
