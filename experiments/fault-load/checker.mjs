@@ -122,7 +122,7 @@ function checkSubscriptions(record, report) {
     let position = 0;
     for (const block of blocks) {
       const { id, name, data } = block;
-      const isValid = name === undefined ? id === position : name === "gap" ? data.from === position + 1 && data.to === id : id === position + 1 && data.count === id && record.finalObjects[objectId].state.log[id - 1] === data.token;
+      const isValid = name === undefined ? id === position : name === "gap" ? data.from === position + 1 && data.to === id : id === position + 1 && data.count === id && record.finalObjects[objectId]?.state.log[id - 1] === data.token;
       if (!isValid) report(`K4: ${objectId} sent ${JSON.stringify(block)} at position ${position}`);
       position = id;
     }
@@ -137,6 +137,10 @@ function checkWatches(record, report) {
       const previous = updates[index - 1];
       if (previous && (update.version < previous.version || update.count < previous.count)) report(`V: ${name} went from ${JSON.stringify(previous)} to ${JSON.stringify(update)}`);
     });
+    if (!record.finalObjects[objectId]) {
+      report(`B2: ${objectId} is missing`);
+      continue;
+    }
     const { state, balances } = record.finalObjects[objectId];
     const expected = view === "summary" ? { ...value, count: state.log.length, hash: state.hash, tail: state.log.slice(-3), gold: balances.gold } : { log: state.log, sent: state.sent, boxes: state.boxes, flags: state.flags };
     if (!isDeepStrictEqual(value, expected)) report(`V: ${name} ended with ${JSON.stringify(value)?.slice(-200)} instead of ${JSON.stringify(expected).slice(-200)}`);
