@@ -125,10 +125,7 @@ final class NodeMetrics {
       HistogramSnapshot snapshot = timer.takeSnapshot();
       double lowerCount = 0;
       for (int index = 0; index < totals.length; index++) {
-        double cumulativeCount =
-            index < totals.length - 1
-                ? snapshot.histogramCounts()[index].count()
-                : (double) snapshot.count();
+        double cumulativeCount = snapshot.histogramCounts()[index].count();
         totals[index] += cumulativeCount - lowerCount;
         lowerCount = cumulativeCount;
       }
@@ -158,10 +155,14 @@ final class NodeMetrics {
       if (!isHop && !TIMERS.containsValue(id.getName())) {
         return config;
       }
+      // Without an infinite bound, that bucket is derived from the timer's count, which includes
+      // samples that are not in their buckets yet.
       double[] boundsNanos =
-          Stream.concat(
-                  isHop ? SHORT_BOUNDS_MILLIS.stream() : Stream.empty(),
-                  LatencyBuckets.UPPER_BOUNDS_MILLIS.stream())
+          Stream.of(
+                  isHop ? SHORT_BOUNDS_MILLIS : List.<Double>of(),
+                  LatencyBuckets.UPPER_BOUNDS_MILLIS,
+                  List.of(Double.POSITIVE_INFINITY))
+              .flatMap(List::stream)
               .mapToDouble(millis -> millis * 1e6)
               .toArray();
       return DistributionStatisticConfig.builder()
