@@ -50,6 +50,8 @@ final class FaultInjector {
    */
   private static final int SAMPLE_SIZE = 1000;
 
+  private static final int MAX_WARM_UP_ROUND_COUNT = 15;
+
   /** Covers the difference between machines' clocks, so that no old process answers a probe. */
   private static final Duration EXTERNAL_STOP_TIME = Duration.ofSeconds(1);
 
@@ -211,8 +213,19 @@ final class FaultInjector {
         });
   }
 
-  /** Probes a healthy cluster, so that the probes' code is compiled before the first fault. */
+  /**
+   * Sends a healthy cluster as many probes as a worker's failure will need, so that their code is
+   * compiled before the first fault. No object changes its worker.
+   */
   void warmUpProbes() throws IOException, InterruptedException {
+    int roundCount =
+        Math.ceilDiv(tickingObjects.size(), SAMPLE_SIZE * cluster.listWorkers().size());
+    for (int round = 0; round < Math.min(roundCount, MAX_WARM_UP_ROUND_COUNT); round++) {
+      probeSample();
+    }
+  }
+
+  private void probeSample() throws IOException, InterruptedException {
     try (var prober = new Prober(cluster, List.of(), sampleObjects(), probeCounts, violations)) {
       var meter = new RecoveryMeter();
       meter.markSignal("warm-up", System.nanoTime());

@@ -76,6 +76,9 @@ final class PhaseRunner {
 
   private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** An extra scrape of every node directly after the last write would delay stalled commands. */
+  private static final Duration STEP_SCRAPE_DELAY = Duration.ofMillis(500);
+
   private final GeneratorGroup generators;
   private final ClusterSampler sampler;
   private final TimelineRecorder timeline;
@@ -136,6 +139,7 @@ final class PhaseRunner {
       plan.action().run(statistics);
       RecoveryMeter meter = statistics.getRecoveryMeter();
       if (meter.getProbes() != null) {
+        Polling.sleepFor(STEP_SCRAPE_DELAY);
         sampler.takeSample();
         measurement.failedRoles = plan.failedRoles();
         measurement.failoverSteps =
