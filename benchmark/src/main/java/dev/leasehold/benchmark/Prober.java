@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * which waits in the cluster like a player's command.
  */
 final class Prober implements AutoCloseable {
-  /** The probes leave in this many batches. The last leaves before the shortest lease has ended. */
+  /** The probes leave in this many batches. The last leaves about when the leases are granted. */
   private static final int BATCH_COUNT = 20;
 
   private static final long BATCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);

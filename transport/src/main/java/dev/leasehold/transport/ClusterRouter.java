@@ -40,6 +40,11 @@ import org.slf4j.LoggerFactory;
 public final class ClusterRouter implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterRouter.class);
   private static final long RECONNECT_DELAY_NANOS = 200_000_000L;
+
+  /** Lets a worker renew its leases in time after a reset of connections that had been stable. */
+  private static final long FIRST_RECONNECT_DELAY_NANOS = 20_000_000L;
+
+  private static final long MIN_STABLE_CONNECTION_NANOS = 1_000_000_000L;
   private static final int MAX_UNANSWERED_PING_COUNT = 3;
   private static final long MAINTENANCE_INTERVAL_NANOS = 2_000_000_000L;
 
@@ -48,7 +53,7 @@ public final class ClusterRouter implements AutoCloseable {
   private final List<String> seedAddresses;
   private final Map<String, StoreConnection> stores = new LinkedHashMap<>();
 
-  /** Those whose connection has closed within {@link #RECONNECT_DELAY_NANOS}. */
+  /** Those whose connection has closed, until their reconnect delay ends. */
   private final Set<String> delayedAddresses = new HashSet<>();
 
   private final @Nullable Route[] routes = new Route[Frame.CONTROL_GROUP_ID + 1];
@@ -455,7 +460,8 @@ public final class ClusterRouter implements AutoCloseable {
     /** Includes the pings that were withheld because an earlier one is unanswered. */
     private int unansweredPingCount;
 
-    private long nextPingNanos = loop.getNanoTime();
+    private final long creationNanos = loop.getNanoTime();
+    private long nextPingNanos = creationNanos;
 
     StoreConnection(String address) {
       this.address = address;
@@ -500,8 +506,10 @@ public final class ClusterRouter implements AutoCloseable {
         setLeaderTerm(groupId, 0);
       }
       reportStoreChange();
+      boolean wasStable =
+          isAccepted && loop.getNanoTime() - creationNanos >= MIN_STABLE_CONNECTION_NANOS;
       loop.schedule(
-          RECONNECT_DELAY_NANOS,
+          wasStable ? FIRST_RECONNECT_DELAY_NANOS : RECONNECT_DELAY_NANOS,
           () -> {
             delayedAddresses.remove(address);
             connectStores();

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * as the machines' wall clocks.
  *
  * @param lastNodeCause why the node that finished last did so; null if no node exports a step
- * @param machines their use from the start of the phase until 0.5 s after the objects accepted writes
+ * @param machines their use from the start of the phase until 0.5 s after the objects accepted
+ *     writes
  */
 public record FailoverSteps(
     List<Step> steps, @Nullable String lastNodeCause, List<MachineUsage> machines) {

@@ -19,7 +19,13 @@ import org.jspecify.annotations.Nullable;
  */
 public sealed interface WorkerMessage extends Message {
   /** A lease is shorter only if no quorum has confirmed its leader recently. */
-  long MIN_LEASE_NANOS = 250_000_000L;
+  long MIN_LEASE_NANOS = 160_000_000L;
+
+  /**
+   * A shorter silence is no sign of a failure, although a lease may lapse in it: a collection or a
+   * busy machine causes it too.
+   */
+  long TOLERATED_SILENCE_NANOS = 250_000_000L;
 
   int RENEWALS_PER_LEASE = 4;
 

@@ -60,13 +60,28 @@ class FailoverTest {
 
     long startMicros = cluster.getTimeMicros();
     cluster.killNode(VICTIM);
-    cluster.runFor(Duration.ofMillis(170));
+    cluster.runFor(Duration.ofMillis(110));
     assertThat(listObjects(VICTIM)).isEqualTo(objectIds);
     long sentBytes = cluster.network.getSentBytes();
 
     assertThat(incrementAll(objectIds)).containsOnly("1");
-    assertThat(cluster.getTimeMicros() - startMicros).isLessThan(300_000);
+    assertThat(cluster.getTimeMicros() - startMicros).isLessThan(200_000);
     assertThat(cluster.network.getSentBytes() - sentBytes).isLessThan(500L * objectIds.size());
+  }
+
+  @Test
+  void keepsObjectsOnWorkerWhoseConnectionsAreReset() {
+    createObjects(40, 10);
+    List<String> objectIds = listObjects(VICTIM);
+
+    // The interval shifts each reset to another phase of the renewals.
+    for (int resetCount = 0; resetCount < 8; resetCount++) {
+      cluster.network.closeConnections(cluster.getProcess(VICTIM));
+      cluster.runFor(Duration.ofMillis(2_009));
+    }
+
+    assertThat(countExpiredRegistrations()).isZero();
+    assertThat(listObjects(VICTIM)).isEqualTo(objectIds);
   }
 
   @Test

@@ -338,7 +338,7 @@ public final class LeaseRenewer implements AutoCloseable, HeapUsage.PauseListene
         Math.clamp(
             loop.getNanoTime() - renewed.sendTimeNanos(),
             roundTripNanos * 15 / 16,
-            WorkerMessage.MIN_LEASE_NANOS);
+            WorkerMessage.TOLERATED_SILENCE_NANOS);
     listRenewed(shardId, renewed).forEach(lease -> lease.extendDeadline(computeDeadline(renewed)));
     if (pause != null
         && renewed.sendTimeNanos() - pause.announcementNanos() >= 0
@@ -352,7 +352,8 @@ public final class LeaseRenewer implements AutoCloseable, HeapUsage.PauseListene
     long nowNanos = loop.getNanoTime();
     boolean hasLease =
         getLeases(shardId).stream()
-            .anyMatch(lease -> lease.wasValidWithin(WorkerMessage.MIN_LEASE_NANOS, nowNanos));
+            .anyMatch(
+                lease -> lease.wasValidWithin(WorkerMessage.TOLERATED_SILENCE_NANOS, nowNanos));
     fallback.link.send(
         new WorkerMessage.ProbeReply(hasLease, fallback.hasPaused, stallMeter.getAsInt()));
     fallback.hasPaused = pause != null;

@@ -32,7 +32,7 @@ final class Failovers {
 
   // Ticks yield for this long after the suspicion, and again after the expiry.
   private static final long YIELD_NANOS_PER_OBJECT = 15_000;
-  private static final long MAX_YIELD_NANOS = 200_000_000;
+  private static final long MAX_YIELD_NANOS = 300_000_000;
 
   private final LeaderTerm term;
   private final ShardState state;

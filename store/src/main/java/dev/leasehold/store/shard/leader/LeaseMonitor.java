@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -38,8 +39,10 @@ final class LeaseMonitor {
   /** An interval between checks that is longer than this is a stall of the leader. */
   private static final long MAX_CHECK_INTERVAL_NANOS = 60_000_000L;
 
-  /** Above 500 workers, leases grow so that renewals stay at 5,000 a second. */
-  private static final long LEASE_NANOS_PER_WORKER = 800_000;
+  // Leases grow with the workers, so that a leader gets at most this many renewals a second: for
+  // leases below TOLERATED_SILENCE_NANOS, and for longer ones.
+  private static final long MAX_SHORT_LEASE_RENEWAL_RATE = 1_000;
+  private static final long MAX_RENEWAL_RATE = 5_000;
 
   /**
    * A registration that renews while its executor has no session would keep its objects from
@@ -232,6 +235,17 @@ final class LeaseMonitor {
         });
   }
 
+  private static long computeLeaseNanos(long workerCount) {
+    long nanosAtOneRenewalPerSecond =
+        TimeUnit.SECONDS.toNanos(workerCount * WorkerMessage.RENEWALS_PER_LEASE);
+    return Math.max(
+        nanosAtOneRenewalPerSecond / MAX_RENEWAL_RATE,
+        Math.clamp(
+            nanosAtOneRenewalPerSecond / MAX_SHORT_LEASE_RENEWAL_RATE,
+            WorkerMessage.MIN_LEASE_NANOS,
+            WorkerMessage.TOLERATED_SILENCE_NANOS));
+  }
+
   private long countWorkers() {
     return state.registrations.values().stream()
         .map(registration -> registration.workerName)
@@ -256,8 +270,7 @@ final class LeaseMonitor {
               confirmation =
                   new Confirmation(
                       startNanos + HANDOVER_NANOS,
-                      Math.max(
-                          WorkerMessage.MIN_LEASE_NANOS, countWorkers() * LEASE_NANOS_PER_WORKER),
+                      computeLeaseNanos(countWorkers()),
                       time.earliestMillis(),
                       time.uncertaintyMillis());
               callback.run();
@@ -317,7 +330,7 @@ final class LeaseMonitor {
           timer.evict();
         }
         session.loadPermille = timer.loadPermille;
-        session.isResponsive = !timer.hasLapsed() && !timer.isSuspect();
+        session.isResponsive = !timer.isUnresponsive() && !timer.isSuspect();
       }
       if (timer.getDetachedNanos() > DETACHED_TIMEOUT_NANOS) {
         timer.refuseRenewals();
@@ -335,7 +348,7 @@ final class LeaseMonitor {
    */
   private boolean tryTransferLeadership() {
     if (!areMostWorkers(
-        timer -> timer.link != null && !timer.link.isClosed() && timer.hasLapsed(), 2)) {
+        timer -> timer.link != null && !timer.link.isClosed() && timer.isUnresponsive(), 2)) {
       return false;
     }
     LOGGER.warn("Shard {} hears from few of its workers and transfers leadership", term.shardId);

@@ -125,11 +125,19 @@ final class LeaseTimer {
   }
 
   /** Returns whether the worker has missed a renewal. */
-  synchronized boolean isLate() {
-    return silenceNanos >= durationNanos / 2;
+  boolean isLate() {
+    return silenceNanos >= getToleratedSilenceNanos() / 2;
   }
 
-  synchronized boolean hasLapsed() {
+  boolean isUnresponsive() {
+    return silenceNanos >= getToleratedSilenceNanos();
+  }
+
+  private synchronized long getToleratedSilenceNanos() {
+    return Math.max(durationNanos, WorkerMessage.TOLERATED_SILENCE_NANOS);
+  }
+
+  private synchronized boolean hasLapsed() {
     return silenceNanos >= durationNanos;
   }
 
