@@ -23,8 +23,15 @@ the log if that has changed, and the successor reads the tail from a follower. I
 
 ## Cost
 
-By construction, not measured: the object's heap once more, and about twice its log's growth in traffic and decoding (the tails, and the whole log after each
-snapshot). The sequencer visits 65,536 headers a second. In the simulator, an unchanged object's log is not read again, and a failover of 1.2 MB moves under 100 KB.
+Measured in the simulator, for 120 s of writes of 2 KB every 20 ms or so. Heap is the workers' own estimate at the end. The standby reads about what the owner writes, snapshots included.
+
+| State | Sent by the owner | Sent by the followers | The owner's heap | The standby's |
+|---|---|---|---|---|
+| 0.2 MB, without a standby | 21.2 MB | 0.02 MB | 1.6 MB | None |
+| 1.2 MB | 22.5 MB | 21.9 MB | 3.6 MB | 5.0 MB |
+| 3 MB | 20.6 MB | 20.1 MB | 7.2 MB | 12.5 MB |
+
+A standby has no lease, so it causes no failover. The sequencer visits 65,536 headers a second. In the simulator, an unchanged object's log is not read again, and a failover of 1.2 MB moves under 100 KB.
 
 ## Result
 

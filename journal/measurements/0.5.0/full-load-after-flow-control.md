@@ -16,8 +16,8 @@ at most 4 s, and had no violation.
 | The leader is killed: recovery | 2.08, 2.17, 1.92 s | 0.40, 0.46, 0.42 s | 0.8 s |
 
 **A worker's failover has become about 0.25 s slower** in the two quiet pairs, although the steady state and the leader's failover are faster in all three. Each kill was the first of its run.
-Suspects are the method profiles, the generated codecs and the pacing of late ticks; it is not bisected.
+Suspects are the method profiles, the generated codecs and the pacing of late ticks; it is not bisected. [Later runs](worker-failovers.md) did not reproduce it.
 
-In the last run, the histogram of tick lateness had a value above its highest bucket during the steady state, beside a p99.9 of 100 ms. Its final check found every tick. The cause is unknown.
+In the last run, the histogram of tick lateness had a value above its highest bucket during the steady state, beside a p99.9 of 100 ms. Its final check found every tick. It was [a race in the scrape](worker-failovers.md#the-tick-above-the-highest-bucket-was-not-real).
 
 Three further runs were to compare the profiles on and off. They gave no result, since each passed its time limit or was ended. In the one that was read, the host withheld 5 to 7 cores; the load was not held, and a worker's failover took 3.9 s.
