@@ -41,18 +41,6 @@ final class ReplicaReconciler {
    */
   private static final long HANDOVER_CONFIRMATION_NANOS = 500_000_000L;
 
-  /** The reason for a transfer must last this many rounds, because statuses differ in age. */
-  private static final int SHARD_CONFIRMATION_ROUNDS = 6;
-
-  /**
-   * The control group moves first, which interrupts no turn and may spare the shards a move. So
-   * does a slow leader, whose figures already cover seconds.
-   */
-  private static final int SHORT_CONFIRMATION_ROUNDS = 3;
-
-  /** Workers that fail or restart change the zones' shares, when a transfer would hurt most. */
-  private static final int ZONE_CONFIRMATION_ROUNDS = 300;
-
   private final String nodeName;
   private final PeerTransport transport;
   private final NettyEventLoop loop;
@@ -61,8 +49,8 @@ final class ReplicaReconciler {
   private final Map<Integer, TransferAttempt> lastTransfers = new HashMap<>();
   private final Map<Integer, SlownessHistory> slownessHistories = new HashMap<>();
 
-  /** For each group with a reason for a transfer, the rounds until that is confirmed. */
-  private final Map<Integer, Integer> remainingRounds = new HashMap<>();
+  /** For each group with a reason for a transfer, the rounds for which it has had one. */
+  private final Map<Integer, Integer> elapsedRounds = new HashMap<>();
 
   private long refuseLeadershipUntilNanos = System.nanoTime();
   private long handedOverSinceNanos = System.nanoTime();
@@ -138,7 +126,7 @@ final class ReplicaReconciler {
       rebalanceGroup(replica.getLeadership(), localNode, status, policy);
       return;
     }
-    remainingRounds.remove(groupId);
+    elapsedRounds.remove(groupId);
     if (!isTarget && supervisor.getIdleNanos() > DELETION_DELAY_NANOS) {
       ReplicaStatus leader = transport.findLeader(groupId);
       if (leader != null
@@ -213,22 +201,23 @@ final class ReplicaReconciler {
                         transport.isReachable(learner.nodeName())
                             && !transport.hasCurrentReplica(learner.nodeName(), groupId));
     if (transfer == null || (isAddingVoter && transfer.reason().isOptional())) {
-      remainingRounds.remove(groupId);
+      elapsedRounds.remove(groupId);
     } else if (isTransferAllowed(status)) {
-      if (confirmTransfer(groupId, transfer.reason())) {
+      if (confirmTransfer(groupId, policy.countConfirmationRounds(localNode, transfer))) {
         LOGGER.info(
             "Transferring the leadership of group {} to {}, because {} ({})",
             groupId,
             transfer.successorName(),
             transfer.reason().description,
             policy.formatFigures());
-        if (transfer.reason() == LeaderPolicy.Reason.SPEED) {
+        // A slow node also misses workers and leaders, which then becomes the reason.
+        if (policy.findSymptom(localNode) != null) {
           leader.declineLeadership();
         }
         startTransfer(leader, status, transfer.successorName());
         if (transfer.reason().isOptional()) {
           // The other shards' decisions did not count this transfer.
-          remainingRounds.clear();
+          elapsedRounds.clear();
         }
       }
       return;
@@ -276,16 +265,9 @@ final class ReplicaReconciler {
   }
 
   /** The random extra rounds keep two leaders from repeatedly moving at the same time. */
-  private boolean confirmTransfer(int groupId, LeaderPolicy.Reason reason) {
-    int initialRounds =
-        groupId == Frame.CONTROL_GROUP_ID || reason == LeaderPolicy.Reason.SPEED
-            ? SHORT_CONFIRMATION_ROUNDS
-            : SHARD_CONFIRMATION_ROUNDS + ThreadLocalRandom.current().nextInt(3);
-    int roundCount =
-        initialRounds + (reason == LeaderPolicy.Reason.ZONE ? ZONE_CONFIRMATION_ROUNDS : 0);
-    return remainingRounds.merge(
-            groupId, roundCount, (rounds, _) -> Math.min(rounds - 1, roundCount))
-        <= 0;
+  private boolean confirmTransfer(int groupId, int minRoundCount) {
+    int extraCount = groupId == Frame.CONTROL_GROUP_ID ? 0 : ThreadLocalRandom.current().nextInt(3);
+    return elapsedRounds.merge(groupId, -extraCount, (rounds, _) -> rounds + 1) >= minRoundCount;
   }
 
   private boolean isTransferAllowed(ReplicaStatus status) {

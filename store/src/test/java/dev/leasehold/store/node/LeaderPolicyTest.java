@@ -165,6 +165,24 @@ class LeaderPolicyTest {
   }
 
   @Test
+  void waitsForLaterStatusesBeforeATransferToASlowNode() {
+    NodeStatus leader = createTimedNode("a", 1, "0 1 600");
+    LeaderPolicy policy =
+        createPolicy(
+            List.of(
+                leader, createTimedNode("b", 1, "1 0 600"), createTimedNode("c", 0, "600 600 0")));
+    assertThat(
+            policy.countConfirmationRounds(
+                leader, new LeaderPolicy.Transfer("b", LeaderPolicy.Reason.LEADERS)))
+        .isLessThan(10);
+    // An election, and two round trips of 600 ms.
+    assertThat(
+            policy.countConfirmationRounds(
+                leader, new LeaderPolicy.Transfer("c", LeaderPolicy.Reason.LEADERS)))
+        .isGreaterThan(20);
+  }
+
+  @Test
   void doesNotBalanceTowardSlowNode() {
     List<NodeStatus> nodes =
         List.of(

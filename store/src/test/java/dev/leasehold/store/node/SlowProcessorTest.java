@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class SlowProcessorTest {
   private static final long ROUND_NANOS = 100_000_000;
   private static final long RESIGNATION_NANOS = 30_000_000_000L;
-  private static final int CONFIRMATION_ROUNDS = 3;
+  private static final int CONFIRMATION_ROUNDS = 6;
   private static final double SATURATED_LOAD = 0.78;
 
   private final SplittableRandom random = new SplittableRandom(1);
