@@ -55,6 +55,29 @@ Single runs. `bench overload --workers 2 --gateways 1 --duration 12` ran on 8 co
 
 [The measurements on real nodes](../../measurements/0.5.0/overload-and-trade.md) compare the whole.
 
+## Retries use spare capacity
+
+Latency was normal only 3.5 to 6.5 s after an overload. Its clients resend for 2 s more, and the window treated those resends like new calls. So new calls were refused, and came back for up to 2 s
+after that. At half load, each second of displaced calls takes another second to drain.
+
+| Option | Result |
+|---|---|
+| A shorter target delay | Not built. It shortens the last queue, and displaces as many calls |
+| Priority by the timestamp in the call ID | Not built. A client with a slow clock would starve, and other IDs have none |
+| **`RefusedCalls` remembers each refusal for 3 s, and its retries get a window of 0.1 s** | Normal after 0.5 to 3 s in [all 15 overloads](../../measurements/0.5.0/overload-and-trade.md#with-retries-behind-new-calls). In `AdmissionLimitTest`, the slowest call after 3 s took 564 ms, and now under 60 |
+
+A call is forgotten after 3 s, so that it competes with new ones once more and cannot starve. Sequential callers are exempt. A query's retry has a new identity, and counts as a new call.
+
+## No control subsumes another
+
+Three seemed redundant. With each one disabled, a test of its behavior failed, so all stay.
+
+| Disabled | Was thought to be covered by | Result |
+|---|---|---|
+| `LateChains` | `Backpressure`, and the gateways' windows | `TimeShareTest`: a command whose sends overload an executor is never stopped |
+| `CommitDelayProbe` | The leader's congestion bit | `TickCreditTest`: where ticks slow the commits, their window stays at 2,000 instead of under 1,000 |
+| The window of `SequentialCallers` | The priority of new calls | `AdmissionLimitTest`: 17,049 refusals after a fault, against a limit of 5,000 |
+
 ## Wrong guesses
 
 - **"With reports, sequential callers need no larger window."** In the model of 1,000 players whose capacity falls to 15% for 2 s, refusals rose to 10,226 and the mean latency to 3.5 s, against limits of 5,000 and 3 s.
@@ -65,6 +88,7 @@ Single runs. `bench overload --workers 2 --gateways 1 --duration 12` ran on 8 co
 
 ## What remains
 
+- A report and its effect take about 0.3 s. At ten times the capacity, that admits over 3 s of work.
 - One executor with a standing queue limits a function on all shards, if a quarter of its calls are also 200 ms slower than usual for another reason.
 - A queue for the disk, for activations or for a gateway's own thread is not reported. Only the limit of 5 s applies to it.
 - A refused call is retried about twelve times in 10 s. Where gateways share their processors with the workers, that prolongs an overload.
