@@ -27,7 +27,11 @@ of these cores by a factor of two between runs, so the first table compares work
 
 **The early profiling and the profiles do not combine.** `Tier0InvokeNotifyFreqLog=0` notifies the compiler at a method's first call, and a trained method is then queued at once.
 HotSpot scans its whole queue for each compilation, so with 10,000 entries C1 was busy for 40 s, and ticks ran at 100 a second. The earlier trial had that option
-too, which may be why it did not shorten a restart. The training keeps the option, so the profiles have the rare branches.
+too, which may be why it did not shorten a restart. The training begins to profile after 16 calls, so the profiles have the rare branches.
+
+**A profile keeps the training's notification interval.** The training first used `Tier0InvokeNotifyFreqLog=0` too. Once a node had installed a method's profile, each interpreted call then entered the JVM,
+whatever `profiles.options` said: `-XX:+PrintTieredEvents` showed one event per call. That was 7% of a cold executor's CPU time, and 26% of the loading of a release. The rejected options below were all measured with this defect.
+Trained with an interval of 128 calls, `dev --exit-when-ready` took 13.9, 13.6 and 13.2 CPU seconds instead of 15.2, 13.8 and 13.8. The gain of the interval of 16 was not measured by itself.
 
 On `--workload mesh`, which the training does not run, two of four workers had profiles. In the first 10 s of load a turn took them 27 and 27 µs, and the others 66 and 70.
 From 20 to 80 s it took them 36 to 54 µs, and the others 41 to 53, so a profile of another world did not cost speed.
