@@ -13,9 +13,6 @@ import org.jspecify.annotations.Nullable;
 public final class DirectLink implements Connection.Listener {
   private static final int MAX_FRAME_BYTES = 256 << 10;
 
-  /** A write and the wake-up of its executor cost more than several signals. */
-  private static final long SIGNAL_INTERVAL_NANOS = 3_000_000;
-
   /** Receives a link's input. */
   public interface Handler {
     void onMessage(DirectMessage message);
@@ -32,23 +29,30 @@ public final class DirectLink implements Connection.Listener {
   private boolean isClosed;
   private long flushNanos;
 
+  /** Valid while there is output. */
+  private long flushDueNanos;
+
+  private EventLoop.@Nullable Cancellable flushTimer;
+
   public DirectLink(EventLoop loop, Handler handler) {
     this.loop = loop;
     this.handler = handler;
-    flushNanos = loop.getNanoTime() - SIGNAL_INTERVAL_NANOS;
+    flushNanos = loop.getNanoTime();
   }
 
   /** Queues {@code message}, also before the connection is open. */
   public void send(DirectMessage message) {
+    send(message, 0);
+  }
+
+  /** Lets {@code message} wait for others until {@code intervalNanos} after the previous frame. */
+  public void send(DirectMessage message, long intervalNanos) {
     if (isClosed) {
       return;
-    } else if (output.size() == 0) {
-      long delayNanos = flushNanos + SIGNAL_INTERVAL_NANOS - loop.getNanoTime();
-      if (message instanceof DirectMessage.Send && delayNanos > 0) {
-        loop.schedule(delayNanos, flushTask);
-      } else {
-        loop.execute(flushTask);
-      }
+    }
+    long dueNanos = flushNanos + intervalNanos;
+    if (output.size() == 0 || dueNanos - flushDueNanos < 0) {
+      scheduleFlush(dueNanos);
     }
     DirectMessage.CODEC.write(output, message);
     if (output.size() >= MAX_FRAME_BYTES) {
@@ -96,7 +100,26 @@ public final class DirectLink implements Connection.Listener {
     handler.onClosed();
   }
 
+  private void scheduleFlush(long dueNanos) {
+    cancelFlushTimer();
+    flushDueNanos = dueNanos;
+    long delayNanos = dueNanos - loop.getNanoTime();
+    if (delayNanos > 0) {
+      flushTimer = loop.schedule(delayNanos, flushTask);
+    } else {
+      loop.execute(flushTask);
+    }
+  }
+
+  private void cancelFlushTimer() {
+    if (flushTimer != null) {
+      flushTimer.cancel();
+      flushTimer = null;
+    }
+  }
+
   private void flush() {
+    cancelFlushTimer();
     if (connection != null && output.size() > 0) {
       flushNanos = loop.getNanoTime();
       connection.send(output.toByteArray());

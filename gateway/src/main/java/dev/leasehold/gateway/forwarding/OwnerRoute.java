@@ -28,6 +28,10 @@ final class OwnerRoute implements Watch.Listener {
   /** A signal waits for an owner until this many checks have passed. */
   private static final int MAX_WAITING_CHECK_COUNT = 3;
 
+  // Signals share a write, because that and its executor's wake-up cost more than several of them.
+  private static final long MIN_SIGNAL_INTERVAL_NANOS = 3_000_000;
+  private static final long MAX_SIGNAL_INTERVAL_NANOS = 10_000_000;
+
   private static final long MIN_RETRY_DELAY_NANOS = 20_000_000;
 
   /** After this many failed links in a row, which take over 2 s, clients are sent elsewhere. */
@@ -49,6 +53,7 @@ final class OwnerRoute implements Watch.Listener {
   /** Null while the route has no owner. */
   private OwnerRoutes.@Nullable OwnerLink link;
 
+  private long signalIntervalNanos;
   private long routeId;
   private long epoch;
   private int linkFailureCount;
@@ -74,7 +79,7 @@ final class OwnerRoute implements Watch.Listener {
       waitingSignals.addLast(new WaitingSignal(signal, onRefusal, checkNumber));
       routes.waitingBytes += signal.estimateHeapBytes();
     } else {
-      link.direct.send(new DirectMessage.Send(routeId, signal));
+      link.direct.send(new DirectMessage.Send(routeId, signal), signalIntervalNanos);
     }
   }
 
@@ -109,6 +114,7 @@ final class OwnerRoute implements Watch.Listener {
     long id = routes.createRouteId();
     OwnerRoutes.OwnerLink opened = routes.getLink(owner.address());
     routeId = id;
+    signalIntervalNanos = computeSignalIntervalNanos();
     link = opened;
     opened.routesById.put(id, this);
     opened.direct.send(new DirectMessage.OpenRoute(id, objectId, epoch));
@@ -145,6 +151,12 @@ final class OwnerRoute implements Watch.Listener {
         ? new DirectMessage.Watch(
             routeId, watch.watchId(), WatchRequest.CODEC.decode(watch.request()))
         : new DirectMessage.Unwatch(routeId, ((GatewayMessage.Unwatch) message).watchId());
+  }
+
+  /** A tenth of a frame adds little to the wait for that frame. */
+  private long computeSignalIntervalNanos() {
+    long frameNanos = 1_000_000L * routes.forwarder.getWorld().getFrameIntervalMillis(objectId);
+    return Math.clamp(frameNanos / 10, MIN_SIGNAL_INTERVAL_NANOS, MAX_SIGNAL_INTERVAL_NANOS);
   }
 
   private void findOwner() {
@@ -196,6 +208,7 @@ final class OwnerRoute implements Watch.Listener {
       return;
     }
     checkNumber++;
+    signalIntervalNanos = computeSignalIntervalNanos();
     while (!waitingSignals.isEmpty()
         && (isCutOff()
             || checkNumber - waitingSignals.getFirst().checkNumber() >= MAX_WAITING_CHECK_COUNT)) {

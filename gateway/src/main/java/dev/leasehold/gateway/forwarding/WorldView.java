@@ -12,6 +12,7 @@ import dev.leasehold.protocol.release.Release;
 import dev.leasehold.protocol.release.ReleaseManifest;
 import dev.leasehold.protocol.release.RuntimeTypes;
 import dev.leasehold.protocol.release.TypeManifest;
+import dev.leasehold.protocol.release.VolatileManifest;
 import dev.leasehold.protocol.shard.GatewayMessage.CallMode;
 import dev.leasehold.protocol.shard.WorldSettings;
 import java.util.HashMap;
@@ -153,6 +154,13 @@ public final class WorldView {
         objectId,
         type,
         signal.name());
+  }
+
+  /** Returns 0 for an object without frames. */
+  int getFrameIntervalMillis(String objectId) {
+    TypeManifest type = findType(objectId);
+    VolatileManifest volatileState = type == null ? null : type.volatileState();
+    return volatileState == null ? 0 : volatileState.frameIntervalMillis();
   }
 
   public boolean hasSessionHook(String objectId) {
