@@ -70,6 +70,7 @@ final class ApiServer implements AutoCloseable {
             .mapToObj(number -> stores.createRouter("gateway-" + number, stores.dataNetwork))
             .toList();
     routers.forEach(links::addRouter);
+    routes.setComplete(false);
     gateway =
         new GatewayServer(
             new GatewayConfig(address, sslContext, options.playerRequestsPerSecond),
@@ -112,6 +113,7 @@ final class ApiServer implements AutoCloseable {
     if (options.gameDirectory != null) {
       GameRoutes.register(routes, options.gameDirectory, cluster);
     }
+    routes.setComplete(true);
     gateway.followConfiguration(stores.control);
     maintainAdminToken(options.adminTokenFile);
   }

@@ -1,5 +1,6 @@
 package dev.leasehold.gateway.http;
 
+import dev.leasehold.gateway.ApiException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,7 @@ public final class Routes {
   public static final int MAX_ADMIN_BODY_BYTES = 128 << 20;
 
   private final List<Route> routes = new CopyOnWriteArrayList<>();
+  private volatile boolean isComplete = true;
 
   record Route(String method, List<String> template, boolean adminOnly, RouteHandler handler) {
     /** Returns whether the route matches every path of its length. */
@@ -40,7 +42,17 @@ public final class Routes {
     routes.add(new Route("GET", splitTemplate(pathTemplate), false, handler));
   }
 
+  /**
+   * While it is false, requests get {@code unavailable}, because their route may still be added.
+   */
+  public void setComplete(boolean hasAllRoutes) {
+    isComplete = hasAllRoutes;
+  }
+
   @Nullable Match findMatch(String method, List<String> segments) {
+    if (!isComplete) {
+      throw ApiException.createGatewayUnavailable("this node is starting");
+    }
     for (Route route : routes) {
       Map<String, String> parameters =
           route.method().equals(method) ? bindParameters(route.template(), segments) : null;

@@ -47,7 +47,6 @@ class GuestTokenClusterTest {
 
   private static boolean isHealthy(HttpClient http, URI url) throws InterruptedException {
     try {
-      // The probes are registered together with the game's routes.
       return http.send(
                   HttpRequest.newBuilder(url.resolve("/healthz")).build(),
                   HttpResponse.BodyHandlers.discarding())
