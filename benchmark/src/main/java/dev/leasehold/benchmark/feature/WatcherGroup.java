@@ -1,31 +1,35 @@
 package dev.leasehold.benchmark.feature;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.NullNode;
-import dev.leasehold.admin.client.HttpClients;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.leasehold.benchmark.access.TargetCluster;
-import dev.leasehold.benchmark.load.Parallel;
+import dev.leasehold.benchmark.load.DirectSocketPool;
+import dev.leasehold.benchmark.load.NettySupport;
+import dev.leasehold.benchmark.load.SocketPool;
 import dev.leasehold.client.JsonPatch;
 import dev.leasehold.transport.machine.Polling;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.WebSocket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Watchers of one view, each a member on a connection of its own. They keep their messages and
@@ -34,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 final class WatcherGroup implements AutoCloseable {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final Pattern VERSION = Pattern.compile("^\\{\"watch\":1,\"version\":(\\d+)");
+  private static final int WATCHERS_PER_THREAD = 700;
   private static final int CONNECT_CONCURRENCY = 32;
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
@@ -42,12 +47,7 @@ final class WatcherGroup implements AutoCloseable {
   /** One message of one watcher. */
   record Arrival(long previousVersion, long timeNanos, String text) {}
 
-  /** Several, because one selector thread reads more slowly than the gateways send. */
-  private final List<HttpClient> httpClients =
-      Stream.generate(() -> HttpClients.createBuilder(null).executor(Runnable::run).build())
-          .limit(4)
-          .toList();
-
+  private final EventLoopGroup threads;
   private final List<Watcher> watchers;
 
   /** Lets the watchers share the memory of equal messages. */
@@ -55,28 +55,18 @@ final class WatcherGroup implements AutoCloseable {
 
   /** Returns once each watcher has its first value. */
   WatcherGroup(TargetCluster cluster, String objectId, String view, int watcherCount) {
-    List<URI> urls = cluster.getGatewayUrls();
     watchers = Stream.generate(Watcher::new).limit(watcherCount).toList();
-    Parallel.forEachIndex(
-        watcherCount,
-        CONNECT_CONCURRENCY,
-        index -> {
-          URI url = urls.get(index % urls.size());
-          JsonNode request =
-              JSON.createObjectNode()
-                  .put("id", 1)
-                  .put("op", "watch")
-                  .put("object", objectId)
-                  .put("view", view)
-                  .put("caller", "player/" + index);
-          httpClients
-              .get(index % httpClients.size())
-              .newWebSocketBuilder()
-              .header("Authorization", "Bearer " + cluster.getApi().getToken())
-              .buildAsync(URI.create("ws://" + url.getAuthority() + "/v1/ws"), watchers.get(index))
-              .thenCompose(socket -> socket.sendText(request.toString(), true))
-              .join();
-        });
+    int threadCount = Math.ceilDiv(watcherCount, WATCHERS_PER_THREAD);
+    threads = NettySupport.createGroup(threadCount);
+    ObjectNode request =
+        JSON.createObjectNode()
+            .put("id", 1)
+            .put("op", "watch")
+            .put("object", objectId)
+            .put("view", view);
+    for (int index = 0; index < threadCount; index++) {
+      new Connections(cluster, request, index * WATCHERS_PER_THREAD).start();
+    }
     waitForVersion(1);
   }
 
@@ -129,33 +119,75 @@ final class WatcherGroup implements AutoCloseable {
 
   @Override
   public void close() {
-    httpClients.forEach(HttpClient::shutdownNow);
+    threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
   }
 
-  private final class Watcher implements WebSocket.Listener {
+  private static final class Watcher {
     final List<Arrival> arrivals = new ArrayList<>();
 
     /** Its write publishes {@link #arrivals}. */
     volatile long version;
+  }
 
-    private final StringBuilder fragments = new StringBuilder();
+  /** The sockets of one thread. A socket's ID is the index of its watcher. */
+  private final class Connections implements SocketPool.Listener {
+    private final EventLoop loop = threads.next();
+    private final TargetCluster cluster;
+    private final ObjectNode request;
+    private final SocketPool sockets;
+    private final int endIndex;
+    private int nextIndex;
+
+    Connections(TargetCluster cluster, ObjectNode request, int firstIndex) {
+      this.cluster = cluster;
+      this.request = request.deepCopy();
+      nextIndex = firstIndex;
+      endIndex = Math.min(watchers.size(), firstIndex + WATCHERS_PER_THREAD);
+      try {
+        sockets = new DirectSocketPool(loop, cluster.getAuthorityFile(), this);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    void start() {
+      for (int count = 0; count < CONNECT_CONCURRENCY; count++) {
+        loop.execute(this::connectNextWatcher);
+      }
+    }
+
+    private void connectNextWatcher() {
+      if (nextIndex < endIndex) {
+        List<URI> urls = cluster.getGatewayUrls();
+        int index = nextIndex++;
+        sockets.connect(index, urls.get(index % urls.size()), cluster.getApi().getToken());
+      }
+    }
 
     @Override
-    public @Nullable CompletionStage<?> onText(
-        WebSocket socket, CharSequence part, boolean isLast) {
-      fragments.append(part.toString());
-      if (isLast) {
-        String text = texts.computeIfAbsent(fragments.toString(), own -> own);
-        fragments.setLength(0);
-        arrivals.add(new Arrival(version, System.nanoTime(), text));
-        Matcher header = VERSION.matcher(text);
-        version =
-            header.lookingAt()
-                ? Long.parseLong(header.group(1))
-                : parseJson(text).path("version").asLong();
-      }
-      socket.request(1);
-      return null;
+    public void onConnected(int index) {
+      String text = request.put("caller", "player/" + index).toString();
+      sockets.send(index, Unpooled.copiedBuffer(text, UTF_8));
+      connectNextWatcher();
     }
+
+    @Override
+    public void onMessage(int index, ByteBuf message) {
+      Watcher watcher = watchers.get(index);
+      String text = texts.computeIfAbsent(message.toString(UTF_8), own -> own);
+      watcher.arrivals.add(new Arrival(watcher.version, System.nanoTime(), text));
+      Matcher header = VERSION.matcher(text);
+      watcher.version =
+          header.lookingAt()
+              ? Long.parseLong(header.group(1))
+              : parseJson(text).path("version").asLong();
+    }
+
+    /** {@link #waitForVersion} reports the watcher. */
+    @Override
+    public void onClosed(int index) {}
+
+    @Override
+    public void onEcho() {}
   }
 }
