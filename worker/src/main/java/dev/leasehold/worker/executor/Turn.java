@@ -43,6 +43,7 @@ final class Turn {
   private @Nullable ChainRoot root;
   private int initialStatusFlags;
   private int deferredStepCount;
+  private long begunCount;
 
   Turn(
       TurnClock clock,
@@ -77,10 +78,16 @@ final class Turn {
 
   private void initializeTurn(Activation target) {
     activation = target;
+    begunCount++;
     history.beginTurn();
     root = null;
     deferredStepCount = 0;
     initialStatusFlags = target.getStatusFlags();
+  }
+
+  /** Returns how many turns the executor has begun. */
+  long getBegunCount() {
+    return begunCount;
   }
 
   Activation getActivation() {

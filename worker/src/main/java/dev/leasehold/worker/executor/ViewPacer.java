@@ -10,6 +10,9 @@ final class ViewPacer {
   /** The inverse of the share of time that the rounds may cost. */
   private static final int ELAPSED_TO_COST_RATIO = 20;
 
+  /** The same for the executor's time, while no other turn competes for it. */
+  private static final int IDLE_ELAPSED_TO_COST_RATIO = 2;
+
   /** Absorbs a few slow rounds, such as those with a garbage collection or with cold code. */
   private static final long COST_BURST_NANOS = 1_000_000_000;
 
@@ -21,10 +24,16 @@ final class ViewPacer {
 
   private static final int BURST_ROUND_COUNT = 10;
 
+  /** A time, and the number of turns that the executor had begun by then. */
+  record Mark(long timeNanos, long turnCount) {}
+
   private final Pacer sendingRounds;
 
   /** The time until which the cost so far has been paid for. */
   private long paidUntilNanos;
+
+  /** The executor's count of turns at the end of the latest round. */
+  private long turnCountAfterRound;
 
   ViewPacer(long nowNanos) {
     sendingRounds = new Pacer(MIN_INTERVAL_NANOS, BURST_ROUND_COUNT, nowNanos);
@@ -37,16 +46,29 @@ final class ViewPacer {
   }
 
   /**
-   * Charges a round.
+   * Charges a round. The executor's time counts once for each turn since the previous round, within
+   * the two ratios, because a round delays about as many.
    *
    * @param gatewayNanos the estimated time that the busiest gateway thread needs for its updates
+   * @param isComplete false if watches are left for the next round; such a backlog gets no idle
+   *     time
    */
-  void chargeRound(long startNanos, long endNanos, long gatewayNanos) {
-    long costNanos = endNanos - startNanos + gatewayNanos;
+  void chargeRound(Mark start, Mark end, long gatewayNanos, boolean isComplete) {
+    long startNanos = start.timeNanos();
+    long executorNanos = end.timeNanos() - startNanos;
+    long costNanos = executorNanos + gatewayNanos;
+    int executorRatio =
+        !isComplete
+            ? ELAPSED_TO_COST_RATIO
+            : Math.clamp(
+                start.turnCount() - turnCountAfterRound,
+                IDLE_ELAPSED_TO_COST_RATIO,
+                ELAPSED_TO_COST_RATIO);
+    turnCountAfterRound = end.turnCount();
     paidUntilNanos +=
         Math.max(0, startNanos - COST_BURST_NANOS - paidUntilNanos)
             + Math.min(
-                ELAPSED_TO_COST_RATIO * costNanos,
+                executorRatio * executorNanos + ELAPSED_TO_COST_RATIO * gatewayNanos,
                 costNanos + Math.max(costNanos, MAX_PAUSE_NANOS));
     if (gatewayNanos > 0) {
       sendingRounds.countBatch(startNanos);

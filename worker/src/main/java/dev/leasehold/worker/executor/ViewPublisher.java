@@ -74,10 +74,10 @@ final class ViewPublisher {
       return;
     }
     if (watches.pacer.getDelayNanos(clock.getNanoTime()) == 0) {
-      long startNanos = clock.getNanoTime();
+      ViewPacer.Mark start = createMark();
       long gatewayNanos = new Round(activation, watches, /* isFrame= */ false).updateWatches();
       clock.refresh();
-      watches.pacer.chargeRound(startNanos, clock.getNanoTime(), gatewayNanos);
+      watches.pacer.chargeRound(start, createMark(), gatewayNanos, !watches.hasWork());
     }
     if (activation.watches != null && watches.hasWork() && !watches.isVisitScheduled) {
       watches.isVisitScheduled = true;
@@ -90,6 +90,10 @@ final class ViewPublisher {
                 scheduler.scheduleInputs(activation);
               });
     }
+  }
+
+  private ViewPacer.Mark createMark() {
+    return new ViewPacer.Mark(clock.getNanoTime(), turn.getBegunCount());
   }
 
   /** Runs the round that ends a frame. The scheduler limits its share of time, not the pacer. */
