@@ -1,4 +1,5 @@
 using System;
+using System.Collections.Generic;
 using System.Threading;
 using System.Threading.Tasks;
 
@@ -8,7 +9,7 @@ namespace Leasehold
     internal sealed class CallbackDispatcher
     {
         private readonly SynchronizationContext context;
-        private Task lastListener = Task.CompletedTask;
+        private readonly Queue<Action> waitingListeners = new Queue<Action>();
 
         /// <param name="context">Null selects the thread pool.</param>
         public CallbackDispatcher(SynchronizationContext context)
@@ -24,12 +25,34 @@ namespace Leasehold
                 context.Post(_ => listener(), null);
                 return;
             }
-            lastListener = lastListener.ContinueWith(_ => listener(), TaskScheduler.Default);
-            lastListener.ContinueWith(
-                failed => Console.Error.WriteLine(failed.Exception.InnerException),
-                CancellationToken.None,
-                TaskContinuationOptions.OnlyOnFaulted,
-                TaskScheduler.Default);
+            lock (waitingListeners)
+            {
+                waitingListeners.Enqueue(listener);
+                if (waitingListeners.Count == 1) Task.Run((Action)RunListeners);
+            }
+        }
+
+        /// <summary>One task runs a whole burst. The running listener stays in the queue, so that no second task starts.</summary>
+        private void RunListeners()
+        {
+            Action listener;
+            lock (waitingListeners) listener = waitingListeners.Peek();
+            while (listener != null)
+            {
+                try
+                {
+                    listener();
+                }
+                catch (Exception error)
+                {
+                    Console.Error.WriteLine(error);
+                }
+                lock (waitingListeners)
+                {
+                    waitingListeners.Dequeue();
+                    listener = waitingListeners.Count == 0 ? null : waitingListeners.Peek();
+                }
+            }
         }
 
         public Task<string> FetchTokenAsync(Func<Task<string>> getToken)

@@ -34,25 +34,46 @@ namespace Leasehold
             var input = new BinaryReader(new MemoryStream(changes));
             var update = new JObject { ["version"] = ReadInteger(input) };
             var patch = new JArray();
+            var snapshot = new JObject();
             while (input.BaseStream.Position < changes.Length)
             {
                 long header = ReadInteger(input);
                 int flags = (int)(header & ((1 << FlagBits) - 1));
                 if (flags == (Added | Removed)) update["zoneId"] = ReadText(input);
-                else patch.Add(ReadOperation(input, header >> FlagBits, flags));
+                else if (hasSnapshot) patch.Add(ReadOperation(input, header >> FlagBits, flags));
+                else snapshot[AddEntity(input, header >> FlagBits)] = ReadValue(input, entitiesBySlot[header >> FlagBits], flags);
             }
             if (hasSnapshot) update["patch"] = patch;
-            else update["value"] = JsonPatch.ApplyPatch(new JObject(), patch);
+            else update["value"] = snapshot;
             hasSnapshot = true;
             return update;
+        }
+
+        /// <summary>Returns the ID of the entity that enters <paramref name="slot"/>.</summary>
+        private string AddEntity(BinaryReader input, long slot)
+        {
+            string id = ReadText(input);
+            entitiesBySlot[slot] = new Entity { Path = "/" + id.Replace("~", "~0").Replace("/", "~1") };
+            return id;
         }
 
         private JObject ReadOperation(BinaryReader input, long slot, int flags)
         {
             bool isAdded = (flags & Added) != 0;
-            if (isAdded) entitiesBySlot[slot] = new Entity { Path = "/" + ReadText(input).Replace("~", "~0").Replace("/", "~1") };
+            if (isAdded) AddEntity(input, slot);
             Entity entity = entitiesBySlot[slot];
             if ((flags & Removed) != 0) return new JObject { ["op"] = "remove", ["path"] = entity.Path };
+            return new JObject
+            {
+                ["op"] = isAdded ? "add" : "replace",
+                ["path"] = (flags & Properties) == 0 ? entity.Path + "/position" : entity.Path,
+                ["value"] = ReadValue(input, entity, flags),
+            };
+        }
+
+        /// <summary>Returns the whole entity if <paramref name="flags"/> announce its properties, and otherwise its position.</summary>
+        private static JObject ReadValue(BinaryReader input, Entity entity, int flags)
+        {
             var position = new JObject();
             for (int axis = 0; axis < CoordinateNames.Length; axis++)
             {
@@ -60,13 +81,10 @@ namespace Leasehold
                 entity.Coordinates[axis] += (zigzag >> 1) ^ -(zigzag & 1);
                 position[CoordinateNames[axis]] = entity.Coordinates[axis] / Scale;
             }
-            if ((flags & Properties) == 0)
-            {
-                return new JObject { ["op"] = "replace", ["path"] = entity.Path + "/position", ["value"] = position };
-            }
+            if ((flags & Properties) == 0) return position;
             JObject value = JObject.Load(new MessageReader(ReadText(input)));
             value["position"] = position;
-            return new JObject { ["op"] = isAdded ? "add" : "replace", ["path"] = entity.Path, ["value"] = value };
+            return value;
         }
 
         /// <summary>Reads an unsigned LEB128 integer.</summary>
