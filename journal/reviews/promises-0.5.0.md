@@ -1,6 +1,6 @@
 # What the requirements and the documents of 0.5.0 promise
 
-Listed by a model that wrote none of the product, as the basis of the [third independent check](independent-check-of-flow-and-failover.md). The documents remain the full text.
+Listed by a model that wrote none of the product, as the basis of the [third independent check](independent-check-of-flow-and-failover.md), and brought up to date for the final one. The documents remain the full text.
 A source names a page in `docs/`, or else a module's README, and a heading; `protocols` is `clients/README.md`. The exceptions are in
 [guarantees](../../docs/guarantees.md#conditions) and [known issues](../../docs/known-issues.md).
 
@@ -40,7 +40,7 @@ A source names a page in `docs/`, or else a module's README, and a heading; `pro
 | C9 | P3: an object's reads and writes are linearizable. Tick numbers never skip or repeat | guarantees: P3; testkit: Checks |
 | C10 | P5: a worker with an unconfirmed lease starts no turn. A gateway with an unconfirmed link answers `unavailable`, also to a resend, within 3 s | guarantees: P5; api: Errors |
 | C11 | P6: call cycles do not deadlock. A handler whose first turn is saved runs to its end, and resumes with no caller | guarantees: P6 |
-| C12 | A lease lasts at most 1 s. A silent worker expires after 1 to 2 s. Objects with ticks, handlers or calls then move, those with calls first | architecture: One failover |
+| C12 | A lease lasts at most 1 s. A silent worker expires after 1 to 2 s, or up to 6 s later during an announced collection. Objects with ticks, handlers or calls then move, those with calls first | architecture: One failover |
 | C13 | `version` rises with each client method call, tick or change; not with unlogged queries, failover or release. An idle object is released after 30 s | execution: Activation |
 | C14 | `ctx.call` runs once; failover and overload only delay it. `ctx.send` takes effect exactly once if its turn is saved | scripts: ctx |
 | C15 | Calls and sends are FIFO per sender. One that follows `ctx.create(id)` arrives after the creation or its refusal | execution: Order of inputs |
@@ -56,12 +56,12 @@ A source names a page in `docs/`, or else a module's README, and a heading; `pro
 | C25 | A full or slow disk costs only time. A failed replica acknowledges nothing more and retries every 2 s. A leader 2 s behind hands over for 60 s | guarantees; store: Faults |
 | C26 | A single store node refuses to start with corruption, missing files or a log that ends before `log.synced` | store: File formats |
 | C27 | An election starts within 20 ms of a leader's closed connections, or after 0.5 s of silence. It rejects no write and reloads no object. A 3 s store pause expires no registration | store: Faults; guarantees; testkit: Scenarios |
-| C28 | Leadership leaves a node that workers or other leaders cannot reach, or that is slow or throttled | store: Leadership |
+| C28 | Leadership leaves a node that workers or other leaders cannot reach, or that has a slow or lossy link, or far less processor headroom than a peer | store: Leadership |
 | C29 | Five replicas continue without any two nodes, and after 20 s the other three can restart in turn. A replaced node never votes again, and of two copies of a directory one votes | store: Faults |
 | C30 | With a connected store majority and one worker, every object answers within 60 s during a fault. Calls, handlers and tick catch-up end within 60 s after it | testkit: Scenarios, Simulation |
 | C31 | A shard's outage, or a partition between shards, fails no handler that waits for it. Calls and failovers do not use the control group | guarantees; architecture: introduction |
 | C32 | Only clients' calls get `overloaded`. A backlog waits on disk and stops its chains' roots; over 4 GiB, or a quarter of the free disk, no chain begins | worker: Overload |
-| C33 | Overloaded methods are refused quickly, while other functions, objects and admin requests are not | gateway: Overload |
+| C33 | Overloaded methods are refused quickly, while other functions, objects and admin requests are not. Retries yield to new calls for at most 3 s | gateway: Overload |
 | C34 | At three times the capacity, at least half of the capacity succeeds and an admin request is answered | testkit: Scenarios |
 | C35 | A waiting call whose attempts have all timed out is withdrawn within about 50 ms and does not start | worker: Overload |
 | C36 | Under leader congestion each object gets a tick or timer at least every 8 s, and sleeps end on time | worker: Overload |
@@ -115,7 +115,7 @@ A source names a page in `docs/`, or else a module's README, and a heading; `pro
 | S22 | In quarantine no script runs, calls fail without using their IDs, and sends become dead letters. Ticks, timers and handlers continue afterwards | worker: Bad scripts |
 | S23 | A chain is stopped at 1,000,000 messages per executor, or 50,000 beyond 8 hops; multiplying objects at a count of 20,000, which spares client-created and imported ones | worker: Bad scripts, Multiplying objects |
 | S24 | Object growth is limited from 35% and 50% of the heap. Turns that keep or reduce the size always run | worker: Growing objects |
-| S25 | A failed send, timer or hook is a dead letter until a retry succeeds or it is discarded. None is dropped | cli: Pausing and repairing; operations: Monitoring |
+| S25 | A failed send, timer or hook is a dead letter until a retry succeeds or it is discarded. None is dropped, and the listing has its reason | cli: Pausing and repairing; operations: Monitoring |
 
 ## R: Releases
 
@@ -173,7 +173,7 @@ A source names a page in `docs/`, or else a module's README, and a heading; `pro
 | O10 | State that 0.1.0 saved wrongly is repaired, or named and quarantined | admin: State that 0.1.0 saved wrongly |
 | O11 | SIGTERM hands over objects, calls and leaderships, and exits within 20 s. A rolling restart fails only attempts sent to the restarting worker | operations: Maintenance; testkit: Scenarios |
 | O12 | New nodes get their share unaided. A new replica votes only once it is up to date; replicas spread over zones | operations: Store nodes; worker: Placement |
-| O13 | A node with an empty disk rebuilds without loss. Only `cluster create` starts an empty world. A foreign, newer or locked directory is refused | operations: Deployment; store: Data directory |
+| O13 | A node with an empty disk rebuilds without loss. Only `cluster create` starts an empty world. A foreign, newer or locked directory is refused, also that of an earlier cluster with the same ID | operations: Deployment; store: Data directory |
 | O14 | `object edit` applies only at the expected version. After `method disable` returns, new calls are refused. `wait-idle` waits for all messages, handlers and exchanges | cli: Objects, Pausing and repairing; operations: Exploit |
 | O15 | Commands exit with 0, 1 or 2, and work while some workers are down. `call` uses one ID and reports `outcome_unknown` | cli |
 | O16 | Every node serves probes and the listed metrics. Alerts fire at each new dead letter, a stale archive, and below 20% free disk | operations: Monitoring |
@@ -212,3 +212,6 @@ A source names a page in `docs/`, or else a module's README, and a heading; `pro
 | N12 | An index key equals its state's, through edits, exchanges, migrations, restores, imports, rollbacks and range moves | indexes: Guarantees |
 | N13 | A page has every change that was answered before it, and the handler's own; no object twice, and no uncommitted key. A half-built index gives no answer | indexes: Guarantees, Builds |
 | N14 | A bulk send runs exactly once on each object that existed at its start and still does, and at most once on later ones. A retry starts no second job | indexes: Bulk sends |
+| N15 | A shard that is down gives `shard_unavailable`, and clients keep their connections and the other shards | api: Errors |
+| N16 | The loss of one of three zones loses nothing, and every object answers meanwhile | testkit: Scenarios |
+| N17 | After a restart of everything, objects with a waiting call are placed first. A new worker gets objects gradually | worker: Placement |
