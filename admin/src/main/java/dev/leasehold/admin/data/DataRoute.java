@@ -146,6 +146,8 @@ public record DataRoute<Q, R>(String name, Codec<Q> requestCodec, Codec<R> respo
       defineRoute("restore-objects", RestorationCall.class, ExchangeResult.class);
   public static final DataRoute<Cut, ShardResponse.Done> RELEASE_CUT =
       defineRoute("release-cut", Cut.class, ShardResponse.Done.class);
+  public static final DataRoute<PageRequest, ShardResponse.PageBounds> LIST_PAGES =
+      defineRoute("list-pages", PageRequest.class, ShardResponse.PageBounds.class);
   public static final DataRoute<PageRequest, ShardResponse.ImagePage> READ_OBJECTS =
       defineRoute("read-objects", PageRequest.class, ShardResponse.ImagePage.class);
   public static final DataRoute<LogRequest, ShardResponse.ImagePage> CONTINUE_LOG =

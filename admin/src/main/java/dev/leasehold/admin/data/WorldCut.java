@@ -1,11 +1,9 @@
 package dev.leasehold.admin.data;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import dev.leasehold.admin.client.AdminClient;
 import dev.leasehold.admin.client.AdminException;
-import dev.leasehold.admin.concurrent.OrderedTasks;
 import dev.leasehold.admin.concurrent.TaskGroup;
 import dev.leasehold.protocol.ShardMap;
 import dev.leasehold.protocol.shard.Frame;
@@ -14,16 +12,13 @@ import dev.leasehold.protocol.shard.ShardResponse;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +29,9 @@ import org.slf4j.LoggerFactory;
 final class WorldCut implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(WorldCut.class);
 
+  /** The pages of objects that all shards read at a time. Each shard reads at least one. */
+  private static final int OPEN_PAGE_COUNT = 4;
+
   interface ShardTask {
     void runOnShard(int shardId) throws IOException, InterruptedException;
   }
@@ -41,67 +39,6 @@ final class WorldCut implements AutoCloseable {
   interface ObjectVisitor {
     /** {@code key} is the object's ID in UTF-8. */
     void visitObject(byte[] key, ObjectImage image) throws IOException, InterruptedException;
-  }
-
-  /** Iterates over one shard's objects in ascending UTF-8 order of ID. */
-  private final class ObjectCursor {
-    private final int shardId;
-    private Iterator<ObjectImage> page = Collections.emptyIterator();
-    private byte[] key = new byte[0];
-    private @Nullable ObjectImage current;
-
-    /** The shard reads each page while the caller handles the previous one. */
-    private Future<ShardResponse.ImagePage> nextPage;
-
-    private ObjectCursor(int shardId) {
-      this.shardId = shardId;
-      nextPage = readers.submit(() -> readPage(new byte[0]));
-    }
-
-    /** Moves to the next object, or returns false after the last one. */
-    boolean moveNext() throws IOException, InterruptedException {
-      if (!page.hasNext()) {
-        page = takePage().iterator();
-      }
-      if (!page.hasNext()) {
-        return false;
-      }
-      current = page.next();
-      key = current.header().objectId().getBytes(UTF_8);
-      return true;
-    }
-
-    private List<ObjectImage> takePage() throws IOException, InterruptedException {
-      List<ObjectImage> objects = OrderedTasks.awaitResult(nextPage).objects();
-      if (!objects.isEmpty()) {
-        byte[] lastKey = objects.getLast().header().objectId().getBytes(UTF_8);
-        nextPage = readers.submit(() -> readPage(lastKey));
-      }
-      return objects;
-    }
-
-    private ShardResponse.ImagePage readPage(byte[] afterKey)
-        throws IOException, InterruptedException {
-      ShardResponse.ImagePage images =
-          client.sendRequest(
-              DataRoute.READ_OBJECTS, new DataRoute.PageRequest(cut.id(), shardId, afterKey));
-      while (!images.isComplete()) {
-        images =
-            images.appendSegments(
-                client.sendRequest(
-                    DataRoute.CONTINUE_LOG,
-                    new DataRoute.LogRequest(shardId, images.createContinuation())));
-      }
-      return images;
-    }
-
-    ObjectImage getCurrent() {
-      return requireNonNull(current);
-    }
-
-    byte[] getKey() {
-      return key;
-    }
   }
 
   private final DataClient client;
@@ -145,7 +82,7 @@ final class WorldCut implements AutoCloseable {
         new PriorityQueue<>(Comparator.comparing(ObjectCursor::getKey, Arrays::compareUnsigned));
     List<ObjectCursor> openedCursors = new ArrayList<>();
     for (int shardId : getShardMap().getShardIds()) {
-      openedCursors.add(new ObjectCursor(shardId));
+      openedCursors.add(new ObjectCursor(this, shardId, Math.ceilDiv(OPEN_PAGE_COUNT, getShardMap().getShardCount())));
     }
     for (ObjectCursor cursor : openedCursors) {
       if (cursor.moveNext()) {
@@ -159,6 +96,32 @@ final class WorldCut implements AutoCloseable {
         cursors.add(cursor);
       }
     }
+  }
+
+  List<ShardResponse.PageBound> listPages(int shardId, String afterObjectId)
+      throws IOException, InterruptedException {
+    return client
+        .sendRequest(DataRoute.LIST_PAGES, createPageRequest(shardId, afterObjectId))
+        .bounds();
+  }
+
+  /** Returns one page of objects, each with its whole log. */
+  List<ObjectImage> readObjects(int shardId, String afterObjectId)
+      throws IOException, InterruptedException {
+    ShardResponse.ImagePage images =
+        client.sendRequest(DataRoute.READ_OBJECTS, createPageRequest(shardId, afterObjectId));
+    while (!images.isComplete()) {
+      images =
+          images.appendSegments(
+              client.sendRequest(
+                  DataRoute.CONTINUE_LOG,
+                  new DataRoute.LogRequest(shardId, images.createContinuation())));
+    }
+    return images.objects();
+  }
+
+  private DataRoute.PageRequest createPageRequest(int shardId, String afterObjectId) {
+    return new DataRoute.PageRequest(cut.id(), shardId, afterObjectId.getBytes(UTF_8));
   }
 
   /** Returns the next raw entries of a shard or of the control group, or none at the end. */

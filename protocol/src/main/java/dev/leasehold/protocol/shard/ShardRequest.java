@@ -191,6 +191,13 @@ public sealed interface ShardRequest {
   @Tag(12)
   record ReadCutObjects(long cutId, String afterObjectId) implements ShardRequest {}
 
+  /**
+   * Tells where the next pages of {@link ReadCutObjects} end, so that several can be read at once.
+   * Answered with {@link ShardResponse.PageBounds}.
+   */
+  @Tag(485)
+  record ListCutPages(long cutId, String afterObjectId) implements ShardRequest {}
+
   /** Frees the cut, as 5 minutes without a read also do. */
   @Tag(13)
   record ReleaseCut(long cutId) implements ShardRequest {}

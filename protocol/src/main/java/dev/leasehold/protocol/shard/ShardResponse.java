@@ -126,6 +126,12 @@ public sealed interface ShardResponse {
     }
   }
 
+  /** Has no {@code bounds} after the last page. */
+  @Tag(485)
+  record PageBounds(List<PageBound> bounds) implements ShardResponse {}
+
+  record PageBound(String lastObjectId, long logBytes) {}
+
   /**
    * The last page has an empty {@code lastKey}. Any page may have no records. The first has the
    * {@code expiredPeriods}, whose used call IDs the shard may have deleted.

@@ -58,6 +58,14 @@ final class CutRoutes {
     DataRoutes.addBinaryRoute(routes, DataRoute.RELEASE_CUT, cut -> releaseCut(cut.id()));
     DataRoutes.addBinaryRoute(
         routes,
+        DataRoute.LIST_PAGES,
+        page ->
+            (ShardResponse.PageBounds)
+                readPage(
+                    page,
+                    new ShardRequest.ListCutPages(page.cutId(), new String(page.after(), UTF_8))));
+    DataRoutes.addBinaryRoute(
+        routes,
         DataRoute.READ_OBJECTS,
         page ->
             (ShardResponse.ImagePage)

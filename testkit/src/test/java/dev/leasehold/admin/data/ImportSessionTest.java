@@ -272,6 +272,11 @@ class ImportSessionTest {
         server,
         DataRoute.READ_DISABLED_METHODS,
         _ -> new DataRoute.DisabledMethods(disabledMethods.get()));
+    var bound = new ShardResponse.PageBound(image.header().objectId(), image.countLogBytes());
+    addRoute(
+        server,
+        DataRoute.LIST_PAGES,
+        page -> new ShardResponse.PageBounds(page.after().length == 0 ? List.of(bound) : List.of()));
     addRoute(
         server,
         DataRoute.READ_OBJECTS,

@@ -186,6 +186,10 @@ class OpenWorkExportTest {
         server, DataRoute.READ_DISABLED_METHODS, _ -> new DataRoute.DisabledMethods(List.of()));
     addPageRoute(
         server,
+        DataRoute.LIST_PAGES,
+        after -> new ShardRequest.ListCutPages(cutId, new String(after, UTF_8)));
+    addPageRoute(
+        server,
         DataRoute.READ_OBJECTS,
         after -> new ShardRequest.ReadCutObjects(cutId, new String(after, UTF_8)));
     addPageRoute(

@@ -31,6 +31,7 @@ final class CutService {
   private static final long IDLE_TIMEOUT_NANOS = 300_000_000_000L;
   private static final long SWEEP_INTERVAL_MILLIS = 10_000;
   private static final int PAGE_BYTES = 1 << 20;
+  private static final int LISTED_PAGE_COUNT = 8;
   private static final ShardResponse DONE = new ShardResponse.Done();
 
   private final LeaderTerm term;
@@ -173,13 +174,40 @@ final class CutService {
   }
 
   void readObjects(ShardRequest.ReadCutObjects request, Consumer<ShardResponse> callback) {
-    byte[] fromKey =
-        StorageKeys.getSuccessor(
-            StorageKeys.encodeObjectKey(StorageKeys.HEADER, request.afterObjectId()));
     useView(
         request.cutId(),
         callback,
-        view -> images.readPage(view, retained -> selectImages(retained, fromKey), callback));
+        view ->
+            images.readPage(
+                view,
+                retained ->
+                    ObjectLogs.readAdjacentLogs(
+                        retained,
+                        selectImages(retained, readRouting(retained), request.afterObjectId()),
+                        2L * ImageReader.PAGE_BYTES),
+                callback));
+  }
+
+  void listPages(ShardRequest.ListCutPages request, Consumer<ShardResponse> callback) {
+    readCut(request.cutId(), callback, view -> findPageBounds(view, request.afterObjectId()));
+  }
+
+  private ShardResponse findPageBounds(StorageView view, String afterObjectId) {
+    ShardRouting routing = readRouting(view);
+    List<ShardResponse.PageBound> bounds = new ArrayList<>();
+    while (bounds.size() < LISTED_PAGE_COUNT) {
+      List<ObjectLogs.PartialImage> page =
+          selectImages(
+              view, routing, bounds.isEmpty() ? afterObjectId : bounds.getLast().lastObjectId());
+      if (page.isEmpty()) {
+        break;
+      }
+      bounds.add(
+          new ShardResponse.PageBound(
+              page.getLast().header().objectId(),
+              page.stream().mapToLong(ObjectLogs.PartialImage::countLogBytes).sum()));
+    }
+    return new ShardResponse.PageBounds(bounds);
   }
 
   /** A cut may have foreign rows, and an earlier map than the shard has now. */
@@ -188,12 +216,13 @@ final class CutService {
         ShardMetadata.readFrom(view, term.getShardMap()).shardMap(), term.shardId);
   }
 
-  private List<ObjectLogs.PartialImage> selectImages(StorageView view, byte[] fromKey) {
-    ShardRouting routing = readRouting(view);
+  /** Reads the headers of one page. */
+  private static List<ObjectLogs.PartialImage> selectImages(
+      StorageView view, ShardRouting routing, String afterObjectId) {
     List<ObjectLogs.PartialImage> selected = new ArrayList<>();
     long[] byteCount = {0};
     view.scan(
-        fromKey,
+        StorageKeys.getSuccessor(StorageKeys.encodeObjectKey(StorageKeys.HEADER, afterObjectId)),
         StorageKeys.getEndKey(StorageKeys.HEADER),
         (_, value) -> {
           StoredObject.Row row = StoredObject.Row.CODEC.decode(value);
@@ -203,7 +232,7 @@ final class CutService {
           }
           return byteCount[0] < ImageReader.PAGE_BYTES;
         });
-    return ObjectLogs.readAdjacentLogs(view, selected, 2L * ImageReader.PAGE_BYTES);
+    return selected;
   }
 
   void readRuntimeRecords(

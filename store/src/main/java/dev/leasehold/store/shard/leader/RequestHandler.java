@@ -177,6 +177,7 @@ final class RequestHandler {
       }
       case ShardRequest.ReadCutEntries read -> cuts.readEntries(read, callback);
       case ShardRequest.ReadCutChanges read -> cuts.readChanges(read, callback);
+      case ShardRequest.ListCutPages list -> cuts.listPages(list, callback);
       case ShardRequest.ReadCutObjects read -> cuts.readObjects(read, callback);
       case ShardRequest.ReadCutRuntimeRecords read -> cuts.readRuntimeRecords(read, callback);
       case ShardRequest.ReadCutSegmentWrites read -> cuts.readSegmentWrites(read, callback);
