@@ -82,7 +82,9 @@ final class WorldCut implements AutoCloseable {
         new PriorityQueue<>(Comparator.comparing(ObjectCursor::getKey, Arrays::compareUnsigned));
     List<ObjectCursor> openedCursors = new ArrayList<>();
     for (int shardId : getShardMap().getShardIds()) {
-      openedCursors.add(new ObjectCursor(this, shardId, Math.ceilDiv(OPEN_PAGE_COUNT, getShardMap().getShardCount())));
+      openedCursors.add(
+          new ObjectCursor(
+              this, shardId, Math.ceilDiv(OPEN_PAGE_COUNT, getShardMap().getShardCount())));
     }
     for (ObjectCursor cursor : openedCursors) {
       if (cursor.moveNext()) {

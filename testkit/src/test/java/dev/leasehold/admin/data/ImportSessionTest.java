@@ -276,7 +276,8 @@ class ImportSessionTest {
     addRoute(
         server,
         DataRoute.LIST_PAGES,
-        page -> new ShardResponse.PageBounds(page.after().length == 0 ? List.of(bound) : List.of()));
+        page ->
+            new ShardResponse.PageBounds(page.after().length == 0 ? List.of(bound) : List.of()));
     addRoute(
         server,
         DataRoute.READ_OBJECTS,

@@ -1,0 +1,3 @@
+import { defineObject } from "leasehold";
+
+export default defineObject({ init: () => ({}) });
