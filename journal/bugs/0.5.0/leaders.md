@@ -14,14 +14,19 @@ While its groups had no leader, the others counted two leaders fewer, and its st
 
 ## One failed run of `slow-leader`, on an overloaded machine
 
-With a load average of 95 on 32 cores, one of three runs ended with 147 operations unanswered after 60 s. Its logs were deleted by mistake, so **the cause is not established.** The transfers' log lines remained:
+With a load average of 95 to 170 on 32 cores, one of four runs ended with 147 operations unanswered after 60 s. Its logs were deleted by mistake, so **the cause is not established.** In the histories of two others, the 29 exchanges
+a second among six traders took 2 to 10 s once plain calls took over 40 ms, and drained for up to 40 s. On quieter cores, the commit before this work and the one after both passed without a timeout, with 357 and 371 trades.
+
+The failed run's log lines of transfers remained:
 every node waited for a processor 18 to 34% of the time, and leaders without a fault showed 7 to 17 stalled statuses. They took that for packet loss, and 11 transfers followed the last fault. Two defects added to them:
 
 - The rounds that had passed for one reason also confirmed the next one. When the control group had just moved, a shard thus moved because a follower "reached more leaders" for a moment.
 - Such a transfer from a slow node did not count as a resignation, so balancing could return the shard at once, and its successor's `SlownessHistory` did not apply.
 
 Each reason now needs its own count of rounds, and any transfer from a slow node is a resignation. A shorter confirmation, which had been introduced for all symptoms, remains only for throttling and latency.
-Stalls on a machine that is short of processors still look like losses.
+The independent check saw 6 to 10 transfers a minute on such cores, where balancing gave a slow node another shard 3 to 10 s after its own had left. A resignation now keeps all shards from it.
+
+**Stalls on a machine that is short of processors still look like losses.** A ratio to the followers' link would not help: in 12 of those 17 transfers, a node had counted none.
 
 ## A shard's outage sent clients from gateway to gateway
 

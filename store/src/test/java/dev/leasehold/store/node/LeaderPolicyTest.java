@@ -34,7 +34,7 @@ class LeaderPolicyTest {
                         1,
                         id < ledShardCount,
                         lagMillis,
-                        false,
+                        /* hasResigned= */ id == 3 && name.endsWith("resigned"),
                         1,
                         GroupConfiguration.EMPTY,
                         false))
@@ -190,6 +190,14 @@ class LeaderPolicyTest {
             createTimedNode("b", 2, "1 0 600"),
             createTimedNode("c", 0, "600 600 0"));
     assertThat(createPolicy(nodes).chooseTransfer(nodes.getFirst(), nodes.subList(1, 3))).isNull();
+  }
+
+  @Test
+  void doesNotBalanceTowardNodeThatHasResignedAnotherGroup() {
+    NodeStatus leader = createTimedNode("a", 3, "0 0 0");
+    NodeStatus resigned = createTimedNode("b-resigned", 0, "0 0 0");
+    assertThat(createPolicy(List.of(leader, resigned)).chooseTransfer(leader, List.of(resigned)))
+        .isNull();
   }
 
   @Test
