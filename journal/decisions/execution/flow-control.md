@@ -88,7 +88,7 @@ Three seemed redundant. With each one disabled, a test of its behavior failed, s
 
 ## What remains
 
-- A report and its effect take about 0.3 s (computed from their intervals). At ten times the capacity, that admits 3 s of work.
+- A report and its effect take about 0.3 s (`SurgeTest`). At ten times the capacity, that admits 3 s of work.
 - One executor with a standing queue limits a function on all shards, if a quarter of its calls are also 200 ms slower than usual for another reason.
 - A queue for the disk, for activations or for a gateway's own thread is not reported. Only the limit of 5 s applies to it.
 - A refused call is retried about twelve times in 10 s. Where gateways share their processors with the workers, that prolongs an overload.

@@ -39,7 +39,7 @@ The same command. "Before" is 9d1df9cc, and "after" [gives retries only spare ca
 - **Latency was normal within 3 s in all 15 overloads.** Clients resend for 2 s of those. Normal is twice the p99 before the overload, so a noisy start makes it easier: the 0.5 s of `messages` are 2.5 s if normal is 60 ms.
 - **Goodput was under 80% in 6 of the 15,** and in 2 of 6 before. The generator and the gateway share these cores, and at ten times the load handle 30,000 refusals a second on them. The pairs that ran directly after each other
   differ by -2, -5, -28, 0 and -17 points, so a loss is not excluded.
-- **`messages` loses its first 4 s** on both versions: its goodput by second was 7, 11, 45, 4, 318, 431, 680, and before 5, 3, 12, 0, 494, 480, 165. Over 3 s of work are admitted until the first report takes effect (inferred from the resends of unanswered calls). Why not even the first of them end in time is unknown. The repetition lost 1 s, and 3 s before.
+- **`messages` loses its first 4 s** on both versions: its goodput by second was 7, 11, 45, 4, 318, 431, 680, and before 5, 3, 12, 0, 494, 480, 165. Over 3 s of work are admitted until the first report takes effect, and those commands end together. The simulator reproduces that, and [two attempts](../../../experiments/surge/README.md) did not fix it. The repetition lost 1 s, and 3 s before.
 - At three times the hub's capacity a player sends a command every 2.5 s. Gateways take it for a sequential caller, and allow a queue of 1.5 s.
 
 ## One shard down for a minute
