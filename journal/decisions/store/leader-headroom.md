@@ -21,11 +21,14 @@ Queueing delays are inversely proportional to it. The earlier rule for steal tim
 
 | Against oscillation | Why |
 |---|---|
-| The load counts as at most 75% | Near 100%, a difference of 8% would move a leader |
+| The load counts only after 2.5 s of saturation, and then as 67% | A successor must be 1.5 times as fast; see below |
 | The successor must have compiled the leader's code | Interpreted code is slower than any processor, and the JIT distorts the task |
 | A successor that lacks headroom within its first minute stays (`SlownessHistory`) | The slowness then follows the role, as through sibling hyperthreads |
 
 A first formula multiplied the two shares. On paper it kept a throttled leader whose followers were a third slower, because their predicted load reached 1.
+
+**The first version moved leaders on noise.** It counted any load, up to 75%. On 48 virtual machines during an import, at loads of 0.27 to 0.63, it made over 12 transfers in a minute, one of them back after 13 s, and the import failed.
+With a load subtracted, ordinary differences in steal time (24% against 7%) were enough. The task took 364 to 521 µs there, and longer on leaders than on followers, which the runs on one machine below had not shown.
 
 ## Results
 
@@ -34,6 +37,8 @@ A first formula multiplied the two shares. On paper it kept a throttled leader w
 | A model with the production meters and policy, and samples that vary by a third (`SlowProcessorTest`) | A leader that becomes 1.8 times slower hands over within 5 s, to the fastest replica. No further transfer in 15 minutes; none for a difference of 15%, or at a load of 30% |
 | Real processes, `bench store` on 8 shared cores. The leader's JVM was denied the C2 compiler, which costs CPU time and no steal time | Its task took 1,946 µs against 373 and 379. It handed over 2.4 s after the followers' warm-up, which had taken 36 s on those cores. One run |
 | Does the role bias the task? Three healthy nodes on the same cores, in three runs | Leader 364, 655 and 701 µs; followers 392, and 621 to 695. The two followers of the first run above agreed within 3% in ten readings |
+
+The run on real processes was of the first version, at a load of 0.42, which no longer moves a leader.
 
 **Not shown:** that the task is slow on the virtual machines where the problem was seen. The gauge `leasehold_store_processor_task_seconds` and the log line of each transfer have its time.
 

@@ -14,14 +14,20 @@ import java.util.function.LongSupplier;
 final class ProcessorMonitor {
   private static final double AVERAGE_NANOS = 2e9;
 
-  /** Below this load, no difference in speed moves a leader. */
+  /** The followers of a saturated leader have more than this load. */
   private static final double MIN_BUSY_LOAD = 0.03;
+
+  // A sequencer is saturated once it has had this load for this long. Flow control holds its CPU
+  // time near that share, and congestion counts as full load.
+  private static final double SATURATED_LOAD = 0.75;
+  private static final double MIN_SATURATED_NANOS = 2.5e9;
 
   private static final class Sequencer {
     final LongSupplier cpuClock;
     final BooleanSupplier isCongested;
     long cpuNanos;
     double load;
+    double saturatedNanos;
 
     Sequencer(LongSupplier cpuClock, BooleanSupplier isCongested) {
       this.cpuClock = cpuClock;
@@ -65,6 +71,8 @@ final class ProcessorMonitor {
               : Math.clamp((cpuNanos - sequencer.cpuNanos) / elapsedNanos, 0, 1);
       sequencer.cpuNanos = cpuNanos;
       sequencer.load += (load - sequencer.load) * Math.min(1, elapsedNanos / AVERAGE_NANOS);
+      sequencer.saturatedNanos =
+          sequencer.load < SATURATED_LOAD ? 0 : sequencer.saturatedNanos + elapsedNanos;
       isBusy |= sequencer.load >= MIN_BUSY_LOAD;
     }
     if (isBusy) {
@@ -74,10 +82,9 @@ final class ProcessorMonitor {
     }
   }
 
-  /** Returns the recent utilization of the group's sequencer, from 0 to 1. */
-  double getLoad(int groupId) {
+  boolean isSaturated(int groupId) {
     Sequencer sequencer = sequencers.get(groupId);
-    return sequencer == null ? 0 : sequencer.load;
+    return sequencer != null && sequencer.saturatedNanos >= MIN_SATURATED_NANOS;
   }
 
   /** See {@link SpeedMeter#getTaskNanos}. Thread-safe. */

@@ -120,7 +120,7 @@ final class ReplicaReconciler {
                             && status.configuration().voters().contains(node.getReplicaId()))
                 .toList(),
             nodes,
-            LeaderPolicy.Demand.measure(localNode, processors.getLoad(groupId)));
+            LeaderPolicy.Demand.measure(localNode, processors.isSaturated(groupId)));
     replica.getLeadership().setCandidateRanking(policy.rankNodes());
     if (status.isLeader()) {
       rebalanceGroup(replica.getLeadership(), localNode, status, policy);

@@ -114,7 +114,10 @@ final class SlowProcessorTest {
     NodeStatus local = leader.getStatus();
     var policy =
         new LeaderPolicy(
-            0, statuses, statuses, LeaderPolicy.Demand.measure(local, leader.monitor.getLoad(0)));
+            0,
+            statuses,
+            statuses,
+            LeaderPolicy.Demand.measure(local, leader.monitor.isSaturated(0)));
     LeaderPolicy.Transfer transfer =
         policy.chooseTransfer(
             local, statuses.stream().filter(peer -> !peer.equals(local)).toList());
@@ -161,6 +164,24 @@ final class SlowProcessorTest {
     demand = load;
     setCosts(costA, 1, 1);
     runFor(900);
+    assertThat(successorNames).isEmpty();
+  }
+
+  /** The figures are those of leaders on virtual machines. The last one is saturated. */
+  @ParameterizedTest
+  @CsvSource({
+    "0.41, 1.1, 240, 70",
+    "0.46, 1.36, 150, 190",
+    "0.3, 1.2, 400, 100",
+    "0.7, 1.36, 150, 190"
+  })
+  void leaderStaysDespiteTheNoiseOfVirtualMachines(
+      double load, double costA, int leaderStallPermille, int followerStallPermille) {
+    demand = load;
+    setCosts(costA, 1, 1);
+    nodes.forEach(node -> node.stallPermille = followerStallPermille);
+    leader.stallPermille = leaderStallPermille;
+    runFor(120);
     assertThat(successorNames).isEmpty();
   }
 
