@@ -24,6 +24,8 @@ Only the chosen options were built. The others were rejected by reasoning, and h
 | A missing object | Wait for it, as a subscription does; or `not_found`, as a query does | `not_found`. Waiting would keep IDs of a player's choice active |
 | A hot swap that changes the value | Raise the version; or repeat it | First repeated, because a watcher would otherwise change the versions that others see. [Now raised](../../bugs/0.5.0/volatile.md#a-hot-swap-changed-a-views-value-at-the-same-version), whoever uses the object first |
 
+The recorder and the cost of a changed container have since been [replaced](view-cost.md).
+
 ## What the first version got wrong
 
 - **It paced by wall time with a burst of 50 ms.** On a loaded machine, one descheduled or cold round paused a view of 10 members for 250 ms:

@@ -29,7 +29,7 @@ The same command, twice. The noise exceeds the effect of either change on the ca
 | `computed` of 10 / 500 / 10,000 | 22 / 93 / 342 | 38 / 54 / 354 | 6 / 206 / 336 |
 
 **Open.** `computed` of 500 was charged 3 to 10 ms per round here, and takes 0.4 ms of CPU time when it is warm (below). Rounds are charged wall time, and are too
-rare to be compiled soon; which of the two dominates was not measured. An idle executor could also give views more than a 20th.
+rare to be compiled soon; which of the two dominates was not measured. An idle executor could also give views more than a 20th. [Both were followed up](../../decisions/gateway/view-cost.md).
 
 ## 10,000 objects with one watch each
 

@@ -1,5 +1,7 @@
 # Volatile state
 
+Continued in [Signals wait a tenth of a frame](../../decisions/gateway/signal-batching.md).
+
 ## 15,000 players, and Colyseus
 
 Three alternating pairs on an idle 32-core AMD EPYC VM, which also ran the generators (6 cores for Leasehold, 12 for Colyseus). Every view was correct at the end of every run. Times are in ms.
