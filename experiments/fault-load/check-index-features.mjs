@@ -203,7 +203,7 @@ const CASES = {
     await createObjects("saved", 200);
     const archive = `${cluster.directory}/archive`;
     const follower = runCommand("backup", archive, "--follow", "--interval", "2s");
-    await waitUntil("the archive has a cut", 30_000, () => fs.existsSync(`${archive}/archive.index`));
+    await waitUntil("the archive has a cut", 30_000, () => runCommand("inspect", "saved/1", "--at", "latest", "--archive", archive).catch(() => false));
     await sleep(3000);
     follower.child.kill("SIGKILL");
     await follower.catch(() => {});
