@@ -29,3 +29,25 @@ Ticks yield for 0.3 s after the expiry instead of 0.2, so they resume when they 
 | False failovers after silence | The timeout is still 1 to 2 s |
 | False failovers after a reset of all connections | A connection was opened again after 200 ms, so 2 of 8 simulated resets cost a worker its objects even with the longer lease. One that had lasted a second now waits 20 ms, and none of the 8 does. An outage of 0.1 to 0.2 s that also closes the connections now causes a failover |
 | Memory | None |
+
+## Result
+
+`bench --gateways 4 --scale 1 --warm-up 54 --duration 5 --fault-duration 2 --repair-duration 5` with five worker kills and then the auction house's, with 2,000,000 objects on 32 vCPUs of an AMD EPYC. Two runs of each commit, alternately, under one generator.
+The host withheld at most 4 s. Each worker had 19,400 to 22,700 objects. No command failed; the runs were ended before their final check.
+
+| Seconds from the signal | 40948948: 250 ms | 2b184b92: 160 ms |
+|---|---|---|
+| **Recovery**, first run | 0.49, 0.48, 0.46, 0.46, 0.43 | 0.45, 0.37, **0.52**, 0.45, 0.51 |
+| Second run | 0.38, 0.38, 0.51, **0.65**, 0.42 | 0.42, 0.40, 0.41, 0.45, 0.51 |
+| Means: grants sent | 0.25 | 0.20 |
+| Half of the writes; all | 0.32; 0.37 | 0.28; 0.36 |
+| Recovery | 0.47 | 0.45 |
+| The auction house's worker: loaded; Recovery | 0.20, 0.25; 0.38, 0.43 | 0.13, 0.14; 0.57, 0.39 |
+| Unaffected commands' p99, ms (the steady state's) | 90 to 245 (98, 68) | 150 to 233 (69, 78) |
+| Ticks' p99.9 in the fault's phase, bucket | 0.5 s five times, 1 s five times | 1 s nine times, 2 s once |
+
+**We expected 0.07 s, and got 0.04 s for the median object and no demonstrated gain in Recovery.** The worst of five misses 0.5 s by 0.01 to 0.02 s. The grants now arrive before the copies are ready (0.19 to 0.26 s), and the slowest worker loads its last object
+at 0.24 to 0.41 s with either lease. The last command follows the last write by 0.09 s on average with either duration of the ticks' yield. Unaffected commands are slower, probably because the same work takes less time.
+The lease stays short because the median object and objects with a standby gain, and because copies are ready sooner on separate machines.
+
+Most of the distance from the earlier 0.54 to 0.74 s of a first kill is in both columns. It came with [the benchmark's warm-up](../../measurements/0.5.0/worker-failovers.md#what-ends-last), a quieter host and other changes, which were not measured apart.
