@@ -27,7 +27,7 @@ Queueing delays are inversely proportional to it. The earlier rule for steal tim
 
 A first formula multiplied the two shares. On paper it kept a throttled leader whose followers were a third slower, because their predicted load reached 1.
 
-**The first version moved leaders on noise.** It counted any load, up to 75%. On 48 virtual machines during an import, at loads of 0.27 to 0.63, it made over 12 transfers in a minute, one of them back after 13 s, and the import failed.
+**The first version moved leaders on noise.** It counted any load, up to 75%. On 48 virtual machines during an import, at loads of 0.27 to 0.63, it made over 12 transfers in a minute, one of them back after 13 s, and the import failed. Under the mesh at scale 5, it made 12 in five minutes, and each stalled commands for 2 to 10 s.
 With a load subtracted, ordinary differences in steal time (24% against 7%) were enough. The task took 364 to 521 µs there, and longer on leaders than on followers, which the runs on one machine below had not shown.
 
 ## Results
@@ -38,7 +38,9 @@ With a load subtracted, ordinary differences in steal time (24% against 7%) were
 | Real processes, `bench store` on 8 shared cores. The leader's JVM was denied the C2 compiler, which costs CPU time and no steal time | Its task took 1,946 µs against 373 and 379. It handed over 2.4 s after the followers' warm-up, which had taken 36 s on those cores. One run |
 | Does the role bias the task? Three healthy nodes on the same cores, in three runs | Leader 364, 655 and 701 µs; followers 392, and 621 to 695. The two followers of the first run above agreed within 3% in ten readings |
 
-The run on real processes was of the first version, at a load of 0.42, which no longer moves a leader.
+That run on real processes was of the first version, at a load of 0.42, which no longer moves a leader. With the final rule and a saturating load, the task took 1,859 µs against 406, and the leader handed over 0.7 s after
+its successor's warm-up, which took 30 s. In two earlier attempts, the task had probably been compiled before the compiler was denied: it took as long as the followers', and the leader stayed for the whole minute.
+So a slowness that the task does not share moves nothing.
 
 **Not shown:** that the task is slow on the virtual machines where the problem was seen. The gauge `leasehold_store_processor_task_seconds` and the log line of each transfer have its time.
 

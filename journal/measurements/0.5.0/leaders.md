@@ -1,6 +1,6 @@
 # Leaders: cost per record, slow links and outages
 
-All runs had 8 cores of a shared machine with 32 vCPUs (AMD EPYC), whose load average was 70 to 190, and no method profiles. Each figure is one run.
+All runs had 8 cores of a shared machine with 32 vCPUs (AMD EPYC), whose load average was often 70 to 190, and no method profiles. Each figure is one run.
 
 ## The cost of a message between shards
 
