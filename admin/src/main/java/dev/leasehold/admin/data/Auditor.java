@@ -19,8 +19,17 @@ public final class Auditor {
     return auditWorld(client, progressListener, (_, _) -> {});
   }
 
-  /** Also shows each stored object to {@code visitor}, before open exchanges are settled. */
+  /** Also shows each stored object to {@code visitor}, before open exchanges are settled. If the cut is lost, it shows all objects of another. */
   public static AuditReport auditWorld(
+      AdminClient client,
+      Consumer<String> progressListener,
+      BiConsumer<ObjectHeader, ObjectLog> visitor)
+      throws IOException, InterruptedException {
+    return CutRetries.runWithRetries(
+        progressListener, () -> auditCut(client, progressListener, visitor));
+  }
+
+  private static AuditReport auditCut(
       AdminClient client,
       Consumer<String> progressListener,
       BiConsumer<ObjectHeader, ObjectLog> visitor)

@@ -94,6 +94,11 @@ public record DataRoute<Q, R>(String name, Codec<Q> requestCodec, Codec<R> respo
       defineRoute("check-lines", ImportBatch.class, CheckedBatch.class);
   public static final DataRoute<ImportBatch, ShardResponse.Imported> IMPORT_LINES =
       defineRoute("import-lines", ImportBatch.class, ShardResponse.Imported.class);
+
+  /** Lists the objects whose stored log is not exactly what their line imports. */
+  public static final DataRoute<ImportBatch, ShardResponse.Imported> FIND_DIFFERING_OBJECTS =
+      defineRoute("find-differing-objects", ImportBatch.class, ShardResponse.Imported.class);
+
   public static final DataRoute<ShardRequest.FindObjects, ShardResponse.ObjectPage> FIND_OBJECTS =
       defineRoute("find-objects", ShardRequest.FindObjects.class, ShardResponse.ObjectPage.class);
   public static final DataRoute<ShardRequest.FindImportConflicts, ShardResponse.Imported>

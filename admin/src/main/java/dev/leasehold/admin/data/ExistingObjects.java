@@ -57,7 +57,7 @@ final class ExistingObjects {
     return objectId != null && objectIds.contains(objectId);
   }
 
-  void addObjects(List<String> existingIds) {
+  void addObjects(Collection<String> existingIds) {
     objectIds.addAll(existingIds);
   }
 

@@ -23,6 +23,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -442,7 +443,19 @@ public final class Importer {
     for (LineWindow.Line line : lines) {
       batch.add(createBatchLine(line.entry(), line.json(), spool));
     }
-    List<String> existingIds = converter.importLines(new ImportBatch(batch)).existingObjectIds();
+    Set<String> existingIds =
+        new HashSet<>(converter.importLines(new ImportBatch(batch)).existingObjectIds());
+    // A request that was resent, as after an election, also reports the objects that it created.
+    List<ImportBatch.Line> unexpectedLines = new ArrayList<>();
+    for (int lineIndex = 0; lineIndex < lines.size() && !existingIds.isEmpty(); lineIndex++) {
+      String objectId = lines.get(lineIndex).entry().line.id();
+      if (!existing.containsObject(objectId)
+          && !LineConverter.isLongLine(batch.get(lineIndex))
+          && existingIds.remove(objectId)) {
+        unexpectedLines.add(batch.get(lineIndex));
+      }
+    }
+    existingIds.addAll(converter.findDifferingObjects(unexpectedLines));
     skippedIds.addAll(existingIds);
     existing.addObjects(existingIds);
     progress.addCount(lines.size());

@@ -49,6 +49,17 @@ final class LineConverter {
     return new ShardResponse.Imported(existingIds);
   }
 
+  /** Lists the objects that are not stored exactly as {@code lines}, none of them long, import them. */
+  List<String> findDifferingObjects(List<ImportBatch.Line> lines)
+      throws IOException, InterruptedException {
+    return lines.isEmpty()
+        ? List.of()
+        : client
+            .sendRequest(
+                DataRoute.FIND_DIFFERING_OBJECTS, new ImportBatch(lines, getOrFetchRelease()))
+            .existingObjectIds();
+  }
+
   /** Returns the ID if it exists already. */
   private List<String> importInParts(ImportBatch.Line line)
       throws IOException, InterruptedException {
@@ -65,7 +76,7 @@ final class LineConverter {
     return List.of();
   }
 
-  private static boolean isLongLine(ImportBatch.Line line) {
+  static boolean isLongLine(ImportBatch.Line line) {
     return isSentInParts(
         line.json().length, line.inventory().stream().map(ImportBatch.HeldItem::id));
   }

@@ -26,10 +26,7 @@ public final class AuditCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     AuditReport report =
-        CutRetries.runWithRetries(
-            output,
-            () ->
-                Auditor.auditWorld(cluster.createAdminClient(), output.getErrorWriter()::println));
+        Auditor.auditWorld(cluster.createAdminClient(), output.getErrorWriter()::println);
     List<String> lines = new ArrayList<>();
     lines.add(
         "%d objects, %d items, %d open exchanges"

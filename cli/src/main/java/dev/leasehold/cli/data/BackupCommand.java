@@ -8,6 +8,7 @@ import dev.leasehold.admin.archive.ArchiveFollower;
 import dev.leasehold.admin.archive.ArchiveWriter;
 import dev.leasehold.admin.archive.Retention;
 import dev.leasehold.admin.data.BackupWriter;
+import dev.leasehold.admin.data.CutRetries;
 import dev.leasehold.cli.ClusterOptions;
 import dev.leasehold.cli.OutputOptions;
 import dev.leasehold.cli.Table;
@@ -107,8 +108,7 @@ public final class BackupCommand implements Callable<Integer> {
 
   private void writeBackup() throws IOException, InterruptedException {
     BackupWriter.Result result =
-        CutRetries.runWithRetries(
-            output,
+        CutRetries.runWithRetries(output.getErrorWriter()::println,
             () ->
                 BackupWriter.writeBackup(
                     cluster.createAdminClient(), directory, output.getErrorWriter()::println));

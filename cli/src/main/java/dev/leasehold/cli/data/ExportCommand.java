@@ -2,6 +2,7 @@ package dev.leasehold.cli.data;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.leasehold.admin.client.AdminClient;
+import dev.leasehold.admin.data.CutRetries;
 import dev.leasehold.admin.data.Exporter;
 import dev.leasehold.admin.data.RuntimeFile;
 import dev.leasehold.cli.ClusterOptions;
@@ -53,7 +54,7 @@ public final class ExportCommand implements Callable<Integer> {
     }
     PrintWriter errors = output.getErrorWriter();
 
-    AuditReport report = CutRetries.runWithRetries(output, () -> writeFiles(client));
+    AuditReport report = CutRetries.runWithRetries(output.getErrorWriter()::println, () -> writeFiles(client));
     if (!report.ok()) {
       report
           .violations()

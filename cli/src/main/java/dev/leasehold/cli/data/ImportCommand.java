@@ -3,6 +3,7 @@ package dev.leasehold.cli.data;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.leasehold.admin.client.AdminClient;
+import dev.leasehold.admin.data.CutRetries;
 import dev.leasehold.admin.data.ImportCanceller;
 import dev.leasehold.admin.data.ImportInput;
 import dev.leasehold.admin.data.ImportSession;
@@ -88,7 +89,7 @@ public final class ImportCommand implements Callable<Integer> {
     Consumer<String> progress = output.getErrorWriter()::println;
     if (file == null) {
       printCancellation(
-          CutRetries.runWithRetries(output, () -> ImportCanceller.cancelImports(client, progress)));
+          CutRetries.runWithRetries(output.getErrorWriter()::println, () -> ImportCanceller.cancelImports(client, progress)));
     } else if (isDryRun) {
       int objectCount =
           runOnFile(

@@ -26,6 +26,8 @@ import dev.leasehold.protocol.shard.WorldSettings;
 import dev.leasehold.transport.control.ControlClient;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -61,6 +63,7 @@ final class ImportRoutes {
     DataRoutes.addBinaryRoute(routes, DataRoute.FIND_IMPORT_CONFLICTS, this::findConflicts);
     DataRoutes.addBinaryRoute(routes, DataRoute.RESERVE_HOLDERS, this::reserveHolders);
     DataRoutes.addBinaryRoute(routes, DataRoute.IMPORT_LINES, this::importLines);
+    DataRoutes.addBinaryRoute(routes, DataRoute.FIND_DIFFERING_OBJECTS, this::findDifferingObjects);
     DataRoutes.addBinaryRoute(routes, DataRoute.IMPORT_OBJECTS, this::importObjects);
     DataRoutes.addBinaryRoute(
         routes,
@@ -228,6 +231,23 @@ final class ImportRoutes {
       throw new ApiException(
           ErrorCode.INVALID_REQUEST, "a line is no longer valid: " + error.getMessage(), error);
     }
+  }
+
+  private ShardResponse.Imported findDifferingObjects(ImportBatch batch) {
+    Map<String, byte[]> logsById = new HashMap<>();
+    for (var object : batch.buildObjects(selectRelease(batch)).objects()) {
+      logsById.put(object.objectId(), object.data());
+    }
+    cluster
+        .readImages(List.copyOf(logsById.keySet()))
+        .filter(image -> (image.header().flags() & ObjectFlags.EXISTS) != 0)
+        .filter(image -> image.log().size() == 1)
+        .forEach(
+            image ->
+                logsById.computeIfPresent(
+                    image.header().objectId(),
+                    (_, log) -> Arrays.equals(log, image.log().getFirst()) ? null : log));
+    return new ShardResponse.Imported(List.copyOf(logsById.keySet()));
   }
 
   private ShardResponse.Imported importObjects(ShardRequest.ImportObjects request) {

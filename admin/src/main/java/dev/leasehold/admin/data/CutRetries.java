@@ -1,25 +1,25 @@
-package dev.leasehold.cli.data;
+package dev.leasehold.admin.data;
 
 import dev.leasehold.admin.client.AdminException;
-import dev.leasehold.cli.OutputOptions;
 import dev.leasehold.protocol.ErrorCode;
 import java.io.IOException;
+import java.util.function.Consumer;
 
 /**
  * Restarts a command whose cut was lost. Only a shard's leader has the cut, and leaders also move
  * for balance.
  */
-final class CutRetries {
+public final class CutRetries {
   private static final int MAX_ATTEMPT_COUNT = 3;
 
   /** Takes and reads a cut, and leaves nothing behind if it fails. */
-  interface Attempt<T> {
+  public interface Attempt<T> {
     T run() throws IOException, InterruptedException;
   }
 
   private CutRetries() {}
 
-  static <T> T runWithRetries(OutputOptions output, Attempt<T> attempt)
+  public static <T> T runWithRetries(Consumer<String> progressListener, Attempt<T> attempt)
       throws IOException, InterruptedException {
     for (int attemptCount = 1; ; attemptCount++) {
       try {
@@ -29,9 +29,7 @@ final class CutRetries {
             || attemptCount == MAX_ATTEMPT_COUNT) {
           throw error;
         }
-        output
-            .getErrorWriter()
-            .println("Starting again with a new cut after this error: " + error.getMessage());
+        progressListener.accept("Starting again with a new cut after this error: " + error.getMessage());
       }
     }
   }
