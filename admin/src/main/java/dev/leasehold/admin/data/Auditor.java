@@ -19,7 +19,10 @@ public final class Auditor {
     return auditWorld(client, progressListener, (_, _) -> {});
   }
 
-  /** Also shows each stored object to {@code visitor}, before open exchanges are settled. If the cut is lost, it shows all objects of another. */
+  /**
+   * Also shows each stored object to {@code visitor}, before open exchanges are settled. If the cut
+   * is lost, it shows all objects of another.
+   */
   public static AuditReport auditWorld(
       AdminClient client,
       Consumer<String> progressListener,

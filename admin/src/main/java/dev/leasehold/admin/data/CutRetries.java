@@ -29,7 +29,8 @@ public final class CutRetries {
             || attemptCount == MAX_ATTEMPT_COUNT) {
           throw error;
         }
-        progressListener.accept("Starting again with a new cut after this error: " + error.getMessage());
+        progressListener.accept(
+            "Starting again with a new cut after this error: " + error.getMessage());
       }
     }
   }

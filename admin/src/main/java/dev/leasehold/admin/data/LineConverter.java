@@ -49,7 +49,9 @@ final class LineConverter {
     return new ShardResponse.Imported(existingIds);
   }
 
-  /** Lists the objects that are not stored exactly as {@code lines}, none of them long, import them. */
+  /**
+   * Lists the objects that are not stored exactly as {@code lines}, none of them long, import them.
+   */
   List<String> findDifferingObjects(List<ImportBatch.Line> lines)
       throws IOException, InterruptedException {
     return lines.isEmpty()

@@ -108,7 +108,8 @@ public final class BackupCommand implements Callable<Integer> {
 
   private void writeBackup() throws IOException, InterruptedException {
     BackupWriter.Result result =
-        CutRetries.runWithRetries(output.getErrorWriter()::println,
+        CutRetries.runWithRetries(
+            output.getErrorWriter()::println,
             () ->
                 BackupWriter.writeBackup(
                     cluster.createAdminClient(), directory, output.getErrorWriter()::println));

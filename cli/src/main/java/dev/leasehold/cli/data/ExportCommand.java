@@ -54,7 +54,8 @@ public final class ExportCommand implements Callable<Integer> {
     }
     PrintWriter errors = output.getErrorWriter();
 
-    AuditReport report = CutRetries.runWithRetries(output.getErrorWriter()::println, () -> writeFiles(client));
+    AuditReport report =
+        CutRetries.runWithRetries(output.getErrorWriter()::println, () -> writeFiles(client));
     if (!report.ok()) {
       report
           .violations()

@@ -89,7 +89,9 @@ public final class ImportCommand implements Callable<Integer> {
     Consumer<String> progress = output.getErrorWriter()::println;
     if (file == null) {
       printCancellation(
-          CutRetries.runWithRetries(output.getErrorWriter()::println, () -> ImportCanceller.cancelImports(client, progress)));
+          CutRetries.runWithRetries(
+              output.getErrorWriter()::println,
+              () -> ImportCanceller.cancelImports(client, progress)));
     } else if (isDryRun) {
       int objectCount =
           runOnFile(

@@ -17,18 +17,20 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
-import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Imports through a proxy that loses the first response of one route, and acts before the retry. */
+/**
+ * Imports through a proxy that loses the first response of one route, and acts before the retry.
+ */
 class ResentImportClusterTest {
   private static final Path WORLD =
       Path.of(System.getProperty("leasehold.home"), "tests/system/src/test/resources/repair-world");
@@ -37,7 +39,8 @@ class ResentImportClusterTest {
   private final List<String> routeNames = new CopyOnWriteArrayList<>();
   private final List<Exception> proxyErrors = new CopyOnWriteArrayList<>();
   private final Map<String, Callable<?>> faultsByRoute = new ConcurrentHashMap<>();
-  private final HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
   @TempDir Path directory;
   @AutoClose private LocalCluster cluster;
@@ -81,18 +84,22 @@ class ResentImportClusterTest {
   }
 
   private JsonNode importFile(Path file) throws IOException {
-    CommandResult result = CommandResult.execute(
+    CommandResult result =
+        CommandResult.execute(
             "import",
             file,
             "--json",
             "--url=http://127.0.0.1:" + proxy.getAddress().getPort(),
             "--token-file=" + cluster.getAdminTokenFile());
-    assertThat(result.exitCode()).as("%s; the proxy's errors: %s", result.error(), proxyErrors).isZero();
+    assertThat(result.exitCode())
+        .as("%s; the proxy's errors: %s", result.error(), proxyErrors)
+        .isZero();
     return result.requireJson();
   }
 
   private String replaceLeader() throws Exception {
-    String leader = cluster.createAdminClient().get("/v1/admin/shards").at("/shards/0/leader").asText();
+    String leader =
+        cluster.createAdminClient().get("/v1/admin/shards").at("/shards/0/leader").asText();
     cluster.killNode(leader);
     cluster.startMissingNodes();
     cluster.waitUntilReady();
@@ -105,7 +112,8 @@ class ResentImportClusterTest {
       String routeName = path.substring(path.lastIndexOf('/') + 1);
       routeNames.add(routeName);
       HttpRequest request =
-          HttpRequest.newBuilder(cluster.getWorkerUrls().getFirst().resolve(exchange.getRequestURI()))
+          HttpRequest.newBuilder(
+                  cluster.getWorkerUrls().getFirst().resolve(exchange.getRequestURI()))
               .header("Authorization", "Bearer " + cluster.readAdminToken())
               .method(
                   exchange.getRequestMethod(),

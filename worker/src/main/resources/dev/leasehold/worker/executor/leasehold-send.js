@@ -6,10 +6,10 @@ import { CallError, defineObject } from "leasehold";
 const ID_INDEX = "leasehold:ids";
 const DELIVER = "leasehold:deliver";
 /** Players' calls wait behind a page in each queue, and the job's rate is two pages per round trip. */
-const MAX_PAGE_SIZE = 200;
+const MAX_PAGE_SIZE = 250;
 const MAX_PAGE_BYTES = 1 << 20;
 /** A tick ends after this many pages, so that a pause of ticks, an export or backpressure stops the job. */
-const PAGES_PER_TICK = 40;
+const PAGES_PER_TICK = 32;
 /** The next page but one waits until every such receiver of a page has begun the method. */
 const RECEIVERS_PER_ACKNOWLEDGEMENT = 25;
 const RETENTION_MS = 7 * 24 * 3600 * 1000;
