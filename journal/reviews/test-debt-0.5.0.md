@@ -46,3 +46,25 @@ By a model that wrote neither the code nor the changes.
 | `check-indexes.mjs` | As strict. The ignored line is the documented error of a find during a build; pages and jobs are checked as before | |
 | `ShardMap.creationId` | Right for workers and gateways: every derived map keeps it, and only one node draws it. **Store nodes did not compare it** | [Fixed](../bugs/0.5.0/recreated-cluster.md#store-nodes-did-not-compare-the-creationid) |
 | The announcement of pauses | Right. It delays only the leader's expiry, never a worker's own deadline. A renewal that was overtaken cannot withdraw it, and it adds one renewal per collection | |
+
+## Changes after 9d1df9cc
+
+By the same model, from every removed line of a test, checker or fixture in the diff.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `SlowWorkerTest` | The expected failure at 60 ms is a regular case, with 30 and 120 ms. The test that asserted the opposite has an irregular delay | Stricter |
+| `PlacementPlannerTest`, `PlacementTest` | 300 seeds instead of 99, and no expected failures | Stricter |
+| `FailoverTest.sendsLogsOfKilledWorkerBeforeItsLeaseExpires` | It failed under the lease of 160 ms. It observes at 110 ms instead of 170, and allows 200 ms instead of 300 | Stricter |
+| `chaos`: `MIN_FAILOVER_MILLIS` | Follows the lease, from 125 to 80 ms | Right: it is the least time of a failover, by which a scenario recognizes one |
+| `HealthComparisonTest` (new) | Before it landed, it came to count the workers that were ever marked, instead of those marked at the end | Stricter on false marks. It does not require that a lossy zone's workers stay marked |
+| `SlowProcessorTest` (new) | Its quiet periods were cut from 3,600 to 900 simulated seconds, although it passed | Acceptable; it shows 15 minutes without a transfer, not an hour |
+| `AdmissionLimitTest`, `UnsavedBudgetTest`, `ConnectionGroupTest`, `LeaderPolicyTest`, `ReleaseCheckTest`, `FakeStore` and others | New cases, parameters and routes of fakes | The earlier cases have the same inputs and assertions |
+| `fault-load`: `checker.mjs` | A missing object is a violation instead of a crash | As strict |
+| `fault-load`: `check-index-features.mjs` | It waits for a readable cut instead of a file that precedes it | The wait was wrong; as strict |
+| `fault-load`: power loss (new) | Its first version kept the cluster down for four fifths of a run, so requests passed their 150 s. It now requires them to end within 60 s of each restart | The first version was wrong, and the new limit is stricter. But a second cut just after readiness, while retries drain, no longer occurred |
+| Reproductions of 0.4.0's faults | They expect the results of the first-turn rule, and a gap after an import | As strict: each expects one exact result |
+| `bench`: Recovery | The warm-up sends 15,000 probes instead of 1,000, and the scrape comes 0.5 s later | The definition is the same, but both can lower the figure. Only builds under the same generator are comparable |
+| `bench width`, `bench views` | Shorter defaults, random payloads, other HTTP and WebSocket clients | The same checks; the figures are not comparable with earlier ones |
+
+That model's own changes: the recipes' tests moved from the page into files, and the fake peer of `DuplicateNodeTest` sends a provisional map, because one with another `creationId` is now refused.
