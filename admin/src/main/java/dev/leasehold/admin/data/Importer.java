@@ -353,10 +353,10 @@ public final class Importer {
               client.getConcurrency(),
               lines -> sendLines(lines, spool, progress));
       readBatches(() -> true, (key, lines) -> window.addLines(selectFirstStage(key, lines, spool)));
+      window.sendLines();
       if (!unwrittenBatches.isEmpty()) {
         throw createChangedInputError(unwrittenBatches.keySet().iterator().next());
       }
-      window.sendLines();
       for (List<Entry> stage : laterStages.values()) {
         existing.checkItemsOfNewHolders(stage.stream().map(entry -> entry.line.id()).toList());
         for (Entry entry : stage) {
