@@ -62,3 +62,7 @@ ticks and migrations. Test: `test-world.test.js`. The alert `LeaseholdNewDeadLet
 
 Their heartbeats replaced each other. A worker must start without the control group, so it cannot be refused at its start. The control leader now refuses
 the earlier one once both have sent heartbeats for 1.5 s. It drains and stays up, because a supervisor's restart would take the name back. Test: `ControlGroupTest`.
+
+## An import exhausted a store node's heap, and failed after two elections
+
+`bench data` with a small heap found the first, and a run on 16 shards the second. [The design](../../decisions/operations/data-at-scale.md) has the causes. `UnsavedBudgetTest` and `ResentImportClusterTest` cover them.

@@ -42,7 +42,7 @@ A method's find is logged like a sleep that is never due, and is sent after the 
 
 ## Bulk sends
 
-A job is an object of the runtime, written in JavaScript. Each of its turns saves a page of 500 messages together with the cursor, so exactly-once delivery follows from that of messages, through
+A job is an object of the runtime, written in JavaScript. Each of its turns saves a page of 250 messages together with the cursor, so exactly-once delivery follows from that of messages, through
 failures and range moves. It runs on ticks, which gives it their flow control and `ticks pause`. Two pages are in transit, and every 25th receiver acknowledges; a reply from each would
 make the job a hot object. The listing has no snapshot, so an object that is created later may be reached too.
 
@@ -51,4 +51,3 @@ make the job a hot object. The listing has no snapshot, so an object that is cre
 - The rows of a removed index are deleted only at each object's next change.
 - An ascending find skips the stored rows of objects that changed since the checkpoint, so it slows if most of a range is changing.
 - `bulk-send list` shows 10,000 jobs at most.
-- `node recover` has no test with indexes.

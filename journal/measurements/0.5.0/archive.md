@@ -21,6 +21,10 @@ A later pair of runs, of commit 1aa55261, used `bench --scale 0.2 --workers 4 --
 35.1 and 179 ms with the follower, and 33.5 and 183 ms without. One pair cannot resolve a tenth, and the cores were nearly saturated in both, on a busy host with a nearly full disk. The three cuts after the first took 4.2 to 6.5 s and
 43 to 45 MiB, at one every 50 s. In proportion, that is 370 GiB a day at the full load, before merges.
 
+One run of 7c3fea9b alternated phases of 18 s: `bench --scale 0.1 --workers 3 --stored-objects 1 --faults archive,archive,archive,archive,archive`, on 8 cores of a saturated host. After the first copy, p99 was 239, 377, 569 and 101 ms
+in the phases with a cut, and 283, 105, 75 and 64 ms in those that followed. **That misses the target.** It overstates the cost: each cut took 4 to 6 s of its 18, where the default is one in 50 s, and its follower was
+a new JVM on the nodes' cores and disk. The shard's share was not separated from the follower's.
+
 A new leader's comparison was measured only on the small world, where it took 0.4 to 0.8 s. It reads every saved call, of which the full load has about 26,000,000, so the archive
 may then have a gap of minutes.
 
