@@ -76,7 +76,9 @@ async function waitForChange(timeoutMs = 90_000) {
 /** Adds two shards and removes all earlier ones, so that every object moves. */
 async function replaceShards() {
   const { finalShards } = await cluster.sendAdminRequest("shards/change");
-  await cluster.sendAdminRequest("shards/add", { shardCount: finalShards.length + 2 });
+  // One case restarts store nodes meanwhile, and an addition needs all three.
+  const addShards = () => cluster.sendAdminRequest("shards/add", { shardCount: finalShards.length + 2 }).catch((error) => assert.match(error.message, /nothing was changed: a shard needs 3 running store nodes.*down: \[store-3\]/));
+  await waitUntil("an addition is accepted", 60_000, addShards);
   await waitForChange();
   await cluster.sendAdminRequest("shards/remove", { ids: finalShards });
   await waitForChange();

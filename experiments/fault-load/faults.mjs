@@ -98,6 +98,15 @@ export async function injectFaults(cluster, workload, seed, endMs, faultNames) {
   };
   const faults = {
     "power-loss-all": [4 * hasDisks, () => interruptPower(drawElement([cluster.nodes, cluster.stores]))],
+    // The second one meets the retries of the requests that the first has interrupted.
+    "power-loss-twice": [hasDisks, async () => {
+      const nodes = drawElement([cluster.nodes, cluster.stores]);
+      await cutPower(cluster, nodes);
+      nodes.forEach((node) => cluster.startNode(node));
+      await cluster.waitUntilReady(cluster.nodes);
+      await sleep(500 + drawInteger(3000));
+      await interruptPower(nodes);
+    }],
     "power-loss-majority": [3 * hasDisks * replicated, () => interruptPower(cluster.stores.toSpliced(drawInteger(cluster.stores.length), 1))],
     "power-loss-leader": [2 * hasDisks * replicated, async () => interruptPower([await findLeader()])],
     "certificate-replacement": [cluster.hasTls ? 4 : 0, () => replaceCertificates(cluster, () => disruptNode(drawElement(cluster.nodes)))],

@@ -1,6 +1,6 @@
 # What the requirements and the documents of 0.5.0 promise
 
-Listed by a model that wrote none of the product, as the basis of the [third independent check](independent-check-of-flow-and-failover.md), and brought up to date for the final one. The documents remain the full text.
+Listed by a model that wrote none of the product, as the basis of the [third independent check](independent-check-of-flow-and-failover.md), and brought up to date for the [final one](final-check-0.5.0.md). The documents remain the full text.
 A source names a page in `docs/`, or else a module's README, and a heading; `protocols` is `clients/README.md`. The exceptions are in
 [guarantees](../../docs/guarantees.md#conditions) and [known issues](../../docs/known-issues.md).
 
