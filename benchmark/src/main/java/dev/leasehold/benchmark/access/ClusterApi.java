@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.leasehold.admin.client.AdminClient;
 import dev.leasehold.admin.client.HttpClients;
 import dev.leasehold.admin.client.RetryPolicy;
+import dev.leasehold.client.LeaseholdClient;
 import dev.leasehold.protocol.CallIds;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -52,6 +53,13 @@ public final class ClusterApi {
                 () -> HttpClients.createBuilder(authorityFile).executor(Runnable::run).build())
             .limit(Math.min(urls.get().size(), MAX_HTTP_CLIENT_COUNT))
             .toList();
+  }
+
+  /** Returns a client of the Java library, with this API's token and trusted certificates. */
+  public LeaseholdClient connectClient(List<URI> clientUrls) {
+    return LeaseholdClient.builder(clientUrls, this::getToken)
+        .sslContext(httpClients.getFirst().sslContext())
+        .build();
   }
 
   public List<URI> getUrls() {

@@ -86,7 +86,7 @@ public final class TransactionBenchmark {
     try {
       for (URI url : api.getUrls()) {
         for (int index = 0; index < CONNECTIONS_PER_WORKER; index++) {
-          clients.add(LeaseholdClient.builder(List.of(url), api::getToken).build());
+          clients.add(api.connectClient(List.of(url)));
         }
       }
       return runScenarios();

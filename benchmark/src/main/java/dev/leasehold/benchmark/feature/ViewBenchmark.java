@@ -59,7 +59,7 @@ public final class ViewBenchmark {
 
   public OperationReport run() throws IOException {
     api.deploy(ScriptResources.readScripts(ViewBenchmark.class, "guild"));
-    try (LeaseholdClient client = LeaseholdClient.builder(api.getUrls(), api::getToken).build()) {
+    try (LeaseholdClient client = api.connectClient(api.getUrls())) {
       Guild busy = new Guild(client, "guild/busy", options.memberCount());
       progress.accept("Warming up");
       VIEWS.forEach(

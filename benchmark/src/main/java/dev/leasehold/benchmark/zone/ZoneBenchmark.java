@@ -119,8 +119,7 @@ public final class ZoneBenchmark {
     installZones();
     int threadCount = Math.ceilDiv(countOwnPlayers(), PLAYERS_PER_THREAD);
     EventLoopGroup threads = NettySupport.createGroup(threadCount);
-    try (LeaseholdClient client =
-        LeaseholdClient.builder(cluster.getGatewayUrls(), api::getToken).build()) {
+    try (LeaseholdClient client = api.connectClient(cluster.getGatewayUrls())) {
       connectPlayers(threads, threadCount);
       rendezvous.waitForParts("connected");
       progress.accept("Warming up");
