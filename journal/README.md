@@ -8,6 +8,7 @@ The journal records why each design was chosen, with its options, numbers and fa
 | [measurements/](measurements) | Runs and their figures, by version |
 | [reviews/](reviews) | Independent checks, code readings and trials |
 | [bugs/](bugs) | One section per bug, by version and area |
+| [targets-0.5.0.md](targets-0.5.0.md) | Each target of 0.5.0: met, missed or not reached |
 | [leads.md](leads.md) | Suspicions that nobody has confirmed |
 
 Read these first:
@@ -22,6 +23,6 @@ Read these first:
 8. [The deterministic simulator](decisions/testing/simulator.md)
 9. [One prepared handoff for moves and failovers](decisions/execution/prepared-handoff.md)
 10. [Where the time goes at the full load](measurements/0.5.0/first-full-load.md), [on separate machines](measurements/0.5.0/failovers-on-separate-machines.md), and [on 1, 4 and 8 shards](measurements/0.5.0/shard-capacity.md)
-11. [Ten times the load](measurements/0.5.0/scale-ten.md), and [200 and 1,000 workers](measurements/0.5.0/many-workers.md)
+11. [0.5.0 beside earlier versions](measurements/0.5.0/final-comparison.md), [every fault on separate machines](measurements/0.5.0/faults-on-separate-machines.md), [ten times the load](measurements/0.5.0/largest-loads.md), and [200 and 1,000 workers](measurements/0.5.0/many-workers.md)
 12. [Flow control](decisions/execution/flow-control.md), and [where an executor's time goes](decisions/execution/cold-turns.md)
 13. [Moving ranges between running shards](decisions/store/range-moves.md)

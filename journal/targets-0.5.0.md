@@ -18,7 +18,7 @@ On separate machines, with TLS and three synced replicas.
 | A zone is lost at scale 2: normal in 5 s | Missed | [6.5 s](measurements/0.5.0/many-workers.md), before a fix; [2.4 and 4.0 s](measurements/0.5.0/leaders.md) at scales 0.1 and 0.2 after it | A new leader waits for dead workers as for silent ones |
 | Five replicas survive a restart a minute later | Met at scale 0.05 | [0.93 and 0.49 s](measurements/0.5.0/leaders.md), no failed command | |
 | One shard is down: the others keep latency and rate | Latency met, rate missed, at scale 0.04 | [6 / 26 ms against 9 / 34; 80% of the ticks](measurements/0.5.0/leaders.md) | Probably ticks that await the failed shard; not measured |
-| One shard on 32 cores is no slower | ONESHARD
+| One shard on 32 cores is no slower | Met | [19 / 81 ms against 0.4.0's 46 / 204](measurements/0.5.0/final-comparison.md), in the one quiet pair | |
 
 ## Recovery
 
@@ -26,11 +26,11 @@ At the full load with 2,000,000 objects, unless stated. "Apart" is [on separate 
 
 | Target | Result | Figure | What stands in the way |
 |---|---|---|---|
-| A worker is killed: 0.5 s, worst of five | Missed | One machine with gateways: [0.52 and 0.51 s](decisions/execution/short-lease.md) in two runs of five. Apart: 0.79 s, worst of four. BUILTINKILL | The slowest successor, whose host or cores are busy; then 0.1 to 0.3 s for the commands that waited |
-| It pauses for 10 s: 1.3 s | Met once, missed once | Apart: 1.27 and 1.37 s | A silent worker's lease ends after 1 s |
-| The auction house's worker: 0.6 s | Met with gateways | 0.57 and 0.39 s; apart 0.56 and 0.38. BUILTINAUCTION | |
+| A worker is killed: 0.5 s, worst of five | Missed | One machine with gateways: [0.52 and 0.51 s](decisions/execution/short-lease.md) in two runs of five. Apart: 0.79 s, worst of four. With built-in gateways: [0.90 and 1.06 s](measurements/0.5.0/final-comparison.md), and 8 s on a host that withheld cores | The slowest successor, whose host or cores are busy; then 0.1 to 0.3 s for the commands that waited |
+| It pauses for 10 s: 1.3 s | Missed | Apart: 1.27 and 1.37 s. With built-in gateways, for 4 s: 1.67 and 1.76 s | A silent worker's lease ends after 1 s |
+| The auction house's worker: 0.6 s | Met with gateways | 0.57 and 0.39 s; apart 0.56 and 0.38. With built-in gateways: 0.68 and 1.32 s | Its players must reconnect |
 | Unaffected commands' p99: twice the steady state's | Missed | 2.0 to 3.4 times; apart 1.0 to 3.5 | Decoding 20,000 logs takes a CPU second within 0.2 s |
-| The leader is killed: 0.8 s | LEADERKILL Apart: 0.89 and 1.41 s, with all writes after 0.58 and 0.41 | The new leader works off the backlog, partly with uncompiled code |
+| The leader is killed: 0.8 s | Missed | One machine: 0.48 and 1.22 s. Apart: 0.89 and 1.41 s, with all writes after 0.58 and 0.41 | The new leader works off the backlog, partly with uncompiled code |
 | It goes silent: 1.3 s | Missed | Apart: 1.31 s. [2.2 to 3.0 s](measurements/0.5.0/leaders.md) on saturated cores at scale 0.2 | The same |
 | A worker or leader runs a fifth of the time: normal in 5 s | Met apart | 3.5 and 5.0 s. Not within 7 s on saturated cores | |
 | Its link gains 600 ms | Met apart | 4 and 2 s | |
@@ -45,15 +45,15 @@ At the full load with 2,000,000 objects, unless stated. "Apart" is [on separate 
 | Hot swap: p99 twice the steady state's | Met apart, missed on one machine | 1.6 and 1.1 times; [420 to 540 ms](measurements/0.5.0/cold-starts.md) | Migrations and their compilation compete for saturated cores |
 | Overload: 80% of the goodput, no expired lease | Missed | [42 to 107%](measurements/0.5.0/overload-and-trade.md), under 80% in 6 of 15, on 8 cores; no expiry | Gateways admit 3 s of fan-out work before a report takes effect (`SurgeTest`) |
 | And normal 3 s later | Met on 8 cores | 0.5 to 3.0 s in 15 of 15. At full size 5.5 s, before the last fix | |
-| An hour on noisy hosts: no false failover, no oscillation | HOURROW
+| An hour on noisy hosts: no false failover, no oscillation | First part met, second missed | No expiry in 144,000,000 commands; five transfers and eleven evacuations (84f41711) | The rule for leaders was changed since, and the lease shortened; neither ran for an hour. A worker with bursts of steal is judged anew after 20 s |
 | Replaced mechanisms are deleted | Placement yes, flow control no | [Each of three candidates failed a test when disabled](decisions/execution/flow-control.md) | |
 
 ## Latency and throughput
 
 | Target | Result | Figure | What stands in the way |
 |---|---|---|---|
-| World on 32 cores: held 5 of 5 from a cold start; 10 / 40 ms | Missed | STEADY | Cores are saturated, and [turns are bound by cache misses](decisions/execution/cold-turns.md) |
-| On 13 cores | Missed | CORES | The same; no change of layout was built |
+| World on 32 cores: held 5 of 5 from a cold start; 10 / 40 ms | Missed | [Held in 2 of 3, at 21 / 114 and 19 / 81 ms](measurements/0.5.0/final-comparison.md), after a ramp; not from a cold start | Cores are saturated, and [turns are bound by cache misses](decisions/execution/cold-turns.md) |
+| On 13 cores | Missed | 21.3 and 21.5 | The same; no change of layout was built |
 | World on 200 workers: 25 / 100 ms | Missed | [85 / 340 ms](measurements/0.5.0/many-workers.md); 0.4.0 had 66 / 291 on other machines | A leader's socket threads spend 140 µs on each pair of frames |
 | Mesh there: `write` 21 ms, `chain` twice its limit, p99 250 ms | Missed | [112 / 594 ms](measurements/0.5.0/many-workers.md) for all commands. On 32 workers, [`write` 35 ms and `chain` 3.2 times](measurements/0.5.0/scale-ten.md) | The same, and a commit for each hop between shards |
 | Counters: twice Pekko with PostgreSQL, and above Pekko in memory | Missed | [145,000/s against 107,000 and 156,000](measurements/0.5.0/peers.md), three rounds | 56 to 68 µs of CPU per call, for three replicas |
@@ -83,7 +83,8 @@ At the full load with 2,000,000 objects, unless stated. "Apart" is [on separate 
 
 | Target | Result | Figure | What stands in the way |
 |---|---|---|---|
-| The archive raises p99 by at most a tenth | ARCHIVE
+| The archive raises p99 by at most a tenth | Not shown | [177 and 199 ms, against 153 to 191](measurements/0.5.0/faults-on-separate-machines.md#an-hour-without-a-fault) apart. [Missed](measurements/0.5.0/archive.md) on shared cores | The hosts' noise is as large as the target |
+| It has a cut at least every minute | Missed at the full load | The one incremental cut took 93 s, for five minutes of changes | Not examined; the follower had four cores and a tunnel |
 | `inspect --at` in 2 s | Met | [1.4 and 1.6 s](measurements/0.5.0/data-commands.md) on 2,000,000 objects; 2.2 s on shared cores | |
 | A page of 100 from 2,000,000 objects in 10 ms | Met | [3.2 / 6.0 ms](measurements/0.5.0/indexes.md) | |
 | A key change costs 15% more CPU | Missed | 18%; later pairs 14 and 25% | 4 µs, spread over recent rows, checkpoints and replicas |
@@ -97,6 +98,6 @@ At the full load with 2,000,000 objects, unless stated. "Apart" is [on separate 
 |---|---|---|
 | Independent check on the final code, with new seeds | FINALCHECK
 | The customer's three failures at full size | Met | A killed worker, one paused for 10 s, and the auction house's at 5,000 calls/s: [no violation](measurements/0.5.0/faults-on-separate-machines.md) |
-| Alternating runs with 0.4.0 and the baseline | FINALCOMP
+| Alternating runs with 0.4.0 and the baseline | Done | [Three pairs each](measurements/0.5.0/final-comparison.md); the host disturbed three of the six runs beside 0.4.0 |
 | README under 600 words; users' pages under 30,000 | Met | WORDS |
 | The journal is sorted, and superseded decisions are marked | Met | |

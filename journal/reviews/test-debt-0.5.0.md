@@ -68,4 +68,4 @@ By the same model, from every removed line of a test, checker or fixture in the 
 | `bench`: Recovery | The warm-up sends 15,000 probes instead of 1,000, and the scrape comes 0.5 s later | The definition is the same, but both can lower the figure. Only builds under the same generator are comparable |
 | `bench width`, `bench views` | Shorter defaults, random payloads, other HTTP and WebSocket clients | The same checks; the figures are not comparable with earlier ones |
 
-That model's own changes: the recipes' tests moved from the page into files, and the fake peer of `DuplicateNodeTest` sends a provisional map, because one with another `creationId` is now refused.
+That model's own changes: the recipes' tests moved from the page into files, and the fake peer of `DuplicateNodeTest` sends a provisional map, because one with another `creationId` is now refused. A second model read that change: it alters only the peer's setup, and no assertion.

@@ -7,7 +7,7 @@ At the full load, 32 cores are saturated whenever a node compiles, so one machin
 1. How long do pauses, throttled nodes, slow and lossy links, a doubling of the workers, a rolling restart, a restart and a cold start take at the full load?
 2. Does an hour on noisy hosts pass without a false failover?
 3. Do 40,000 moving players fit beside the durable load?
-4. Do five replicas survive a store's restart after the loss of a zone?
+4. Do five replicas survive a store's restart after the loss of a zone? This one was answered only [at a small size](leaders.md).
 
 ## Setup
 
@@ -58,11 +58,15 @@ The two columns are not a comparison of the commits: their machines differ.
 All methods were equally slow, and clients found their gateway silent 72,000 times. Executors' queues and commits stayed under 15 ms. The gateways' I/O threads, which carry both kinds of traffic, ran 1.3 cores on machines that also ran the tunnel.
 So a saturated gateway does delay durable commands. The zones' own latency is unknown: `bench zone` ignored `--ca-file` in one of its clients, and ended in its warm-up. That is fixed.
 
-ZONESMALL
-
 ## An hour without a fault
 
-HOUR
+Commit 84f41711, which precedes the short lease and the final rule for slow leaders; 12 workers, on hosts as they came. The leader's lost 0.7 cores.
+The load was held at 48 / 272 ms for 144,000,000 commands. None failed, **no lease expired,** and the final check found no violation.
+
+**Leaders and objects did move back and forth.** The first rule for slow processors transferred the shard five times in the hour, at least 2.9 minutes apart. One worker's objects were taken ten times, and another's once.
+
+`backup --follow` ran for seven of these minutes on the coordinator's four cores. Its first cut of 1,951 MiB took 298 s, and the next, of 674 MiB, 93 s: **it did not reach a cut a minute there.**
+The median second's p99 was 177 and 199 ms during those cuts, and 153 to 191 in six other periods. A cost of a tenth is neither shown nor excluded.
 
 ## Where the time goes
 

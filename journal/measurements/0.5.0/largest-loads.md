@@ -14,7 +14,7 @@ The hosts were the noisiest so far: the median machine lost 30% of its busy time
 
 | Load | Commit | Turns/s | p50 / p99, ms | Held | Final check |
 |---|---|---|---|---|---|
-| World, scale 10, 20,000,000 objects | 729f050b | | | [The import failed](../../bugs/0.5.0/imports-and-clients.md) when a leader changed; fixed in 44c31eca | |
+| World, scale 10, 20,000,000 objects | 729f050b | | | [The import failed](../../decisions/operations/data-at-scale.md#resent-batches) when a leader changed; fixed in 44c31eca | |
 | Mesh, scale 5: its first 20 s | 729f050b | 750,000 ticks and 1,000,000 calls | 133 / 741 | | |
 | The same, until it was stopped after 591 of its 600 s | | The same | 139 / 3,146 | **No** | Not run |
 | World, scale 10, 20,000,000 objects, for 40 s | 729f050b with the later rule of ea0c9d6a, and other commits up to a287ce6f | 6,040,000 | 197 / 10,224 | **No** | Not run |
