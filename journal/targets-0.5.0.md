@@ -34,11 +34,11 @@ At the full load with 2,000,000 objects, unless stated. "Apart" is [on separate 
 | It goes silent: 1.3 s | Missed | Apart: 1.31 s. [2.2 to 3.0 s](measurements/0.5.0/leaders.md) on saturated cores at scale 0.2 | The same |
 | A worker or leader runs a fifth of the time: normal in 5 s | Met apart | 3.5 and 5.0 s. Not within 7 s on saturated cores | |
 | Its link gains 600 ms | Met apart | 4 and 2 s | |
-| Its link loses 5% | Worker met, leader missed | The leader handed over after 8.3 s | A detector of retransmissions was added since, and has only unit tests |
+| Its link loses 5% | Worker met, leader missed | The leader handed over after 8.3 and 9.5 s | The detector of retransmissions needs 2%, and the leader reported 0.6% |
 | Workers are doubled: even in 30 s | Met at scale 0.08 | [26.4 s](measurements/0.5.0/planned-changes.md) | |
 | And no call over 250 ms | Missed | Apart: 716 ms | New workers' code is not compiled |
 | Workers are halved at low load | Met at scale 0.08 | [9.1 s; longest call 220 ms](measurements/0.5.0/planned-changes.md) | |
-| Rolling restart: no failed call, no tick 2 s late | Not reached at full size | [Met at scale 0.1](measurements/0.5.0/cold-starts.md). The run apart stopped two stores at once | |
+| Rolling restart: no failed call, no tick 2 s late | Missed | Apart: ticks 5 to 10 s late; failures unknown. [Met at scale 0.1](measurements/0.5.0/cold-starts.md) | A store that has just restarted leads with uncompiled code, there on a slow host |
 | Everything restarts: commands in 15 s | Met apart, missed on one machine | 11.2 s; [16.7 s](measurements/0.5.0/planned-changes.md) with 515,000 objects | A leader exists only after 6 to 8 s |
 | And normal in 30 s | Missed | Apart: 35 s, with 8,089 failed commands. One machine: not within 36 s | Compilation, and 40,000 reconnections |
 | Cold start: p99 1 s | Met once apart; missed | Apart: 332 and 1,401 ms. One machine: [8.3 s](measurements/0.5.0/planned-changes.md) | A new worker's compilers need 20 CPU seconds, and 20 workers share 7 spare cores |
@@ -99,5 +99,5 @@ At the full load with 2,000,000 objects, unless stated. "Apart" is [on separate 
 | Independent check on the final code, with new seeds | FINALCHECK
 | The customer's three failures at full size | Met | A killed worker, one paused for 10 s, and the auction house's at 5,000 calls/s: [no violation](measurements/0.5.0/faults-on-separate-machines.md) |
 | Alternating runs with 0.4.0 and the baseline | Done | [Three pairs each](measurements/0.5.0/final-comparison.md); the host disturbed three of the six runs beside 0.4.0 |
-| README under 600 words; users' pages under 30,000 | Met | WORDS |
+| README under 600 words; users' pages under 30,000 | Met | About 550; 28,000 |
 | The journal is sorted, and superseded decisions are marked | Met | |

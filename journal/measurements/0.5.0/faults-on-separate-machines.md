@@ -47,10 +47,18 @@ The two columns are not a comparison of the commits: their machines differ.
 - The worst kill waited for one successor whose host withheld 2.4 cores; the others had finished at 0.23 s. A failover does not choose another successor for a slow one.
 - Seven seconds after the leader's kill, commands stalled for another 2.5 s, with no election and no expiry. The cause is unknown.
 - Two workers on bursty hosts had their objects taken 13 times in four minutes. `WorkerHealth` gives them back after 20 s and judges again.
-- The first run's rolling restart gave each store 15 s, but a store takes up to 16 s to stop, so two were down at once for 14 s. Hosts now wait for the previous one; that script has not run since.
+- The first run's rolling restart gave each store 15 s, but a store takes up to 16 s to stop, so two were down at once for 14 s. Hosts now wait for the previous one.
   Outside that, ticks were at most 1 s late. Workers' drains gave calls of up to 1.4 s, and the gateways' of 16 s, [because of the generator](../../bugs/0.5.0/reconnections.md).
 - After that run's restart the benchmark counted 271,159 of 300,000 ticking objects. It had listed the nodes while two were draining. All 20 workers' counters gave 150,400 ticks a second.
 - A real power loss of one machine with a whole cluster (`chaos --power-loss`, 39d31794) left no violation in 21,995 operations.
+
+## A rolling restart, and a lossy leader again
+
+The final product without method profiles, on the hour's machines, whose stores were stalled for up to 43% of the time. The steady p99 was about 300 ms.
+
+- **Rolling restart:** the three stores took 50 s. Ticks were 5 to 10 s late while the restarted stores led, and commands took up to 3.9 s later on. The measurement ended before the last gateway's turn.
+  Its count of failed commands and its final check are unknown: the output was cut, and the machines were returned before anyone noticed.
+- **The leader's link lost 5% for 12 s.** It handed over after 9.5 s, and for its stalls. It reported 0.6% of retransmitted segments, so the new detector, which needs 2%, did not act.
 
 ## Moving players beside the durable load
 
