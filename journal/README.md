@@ -26,3 +26,4 @@ Read these first:
 11. [0.5.0 beside earlier versions](measurements/0.5.0/final-comparison.md), [every fault on separate machines](measurements/0.5.0/faults-on-separate-machines.md), [ten times the load](measurements/0.5.0/largest-loads.md), and [200 and 1,000 workers](measurements/0.5.0/many-workers.md)
 12. [Flow control](decisions/execution/flow-control.md), and [where an executor's time goes](decisions/execution/cold-turns.md)
 13. [Moving ranges between running shards](decisions/store/range-moves.md)
+14. [The final independent check](reviews/final-check-0.5.0.md)

@@ -96,7 +96,7 @@ At the full load with 2,000,000 objects, unless stated. "Apart" is [on separate 
 
 | Target | Result | Figure |
 |---|---|---|
-| Independent check on the final code, with new seeds | FINALCHECK
+| Independent check on the final code, with new seeds | Done, with six failed runs | [No loss or wrong answer](reviews/final-check-0.5.0.md): 5,000 simulator seeds, 74 reproductions, 30 random seeds (15 on each shard count), 11 histories, power loss, four releases' data and the archive. Three of 60 named `chaos` runs timed out on overloaded cores; one load hit the CPU limit; a 512 MiB worker ran out of memory; one script was wrong |
 | The customer's three failures at full size | Met | A killed worker, one paused for 10 s, and the auction house's at 5,000 calls/s: [no violation](measurements/0.5.0/faults-on-separate-machines.md) |
 | Alternating runs with 0.4.0 and the baseline | Done | [Three pairs each](measurements/0.5.0/final-comparison.md); the host disturbed three of the six runs beside 0.4.0 |
 | README under 600 words; users' pages under 30,000 | Met | About 550; 28,000 |

@@ -89,5 +89,5 @@ Each follows a changed guarantee in the [changelog](../../CHANGELOG.md#changed-g
 ## Not run
 
 - Each random seed on both shard counts.
-- A power loss of a real machine, and the customer's three failures at full size.
+- A power loss of a real machine, and the customer's three failures at full size. [Another model ran both](../measurements/0.5.0/faults-on-separate-machines.md).
 - Full or slow disks and clock jumps on real processes, beyond the reproductions; the Helm chart; fuzzing.

@@ -62,7 +62,7 @@ By the same model, from every removed line of a test, checker or fixture in the 
 | `AdmissionLimitTest`, `UnsavedBudgetTest`, `ConnectionGroupTest`, `LeaderPolicyTest`, `ReleaseCheckTest`, `FakeStore` and others | New cases, parameters and routes of fakes | The earlier cases have the same inputs and assertions |
 | `fault-load`: `checker.mjs` | A missing object is a violation instead of a crash | As strict |
 | `fault-load`: `check-index-features.mjs` | It waits for a readable cut instead of a file that precedes it | The wait was wrong; as strict |
-| `fault-load`: power loss (new) | Its first version kept the cluster down for four fifths of a run, so requests passed their 150 s. It now requires them to end within 60 s of each restart | The first version was wrong, and the new limit is stricter. But a second cut just after readiness, while retries drain, does not occur in it. **Weaker in that case** |
+| `fault-load`: power loss (new) | Its first version kept the cluster down for four fifths of a run, so requests passed their 150 s. It now requires them to end within 60 s of each restart | The first version was wrong, and the new limit is stricter. But a second cut just after readiness, while retries drain, does not occur in it. **Weaker in that case,** until the fault `power-loss-twice` restored it |
 | `fault-load`: `check-resize.mjs` | It repeats `shard add` for 60 s while the case itself has a store node down | The test was wrong; as strict, since any error but that documented refusal still fails it |
 | Reproductions of 0.4.0's faults | They expect the results of the first-turn rule, and a gap after an import | As strict: each expects one exact result |
 | `bench`: Recovery | The warm-up sends 15,000 probes instead of 1,000, and the scrape comes 0.5 s later | The definition is the same, but both can lower the figure. Only builds under the same generator are comparable |
