@@ -1,7 +1,7 @@
 # The targets of 0.5.0
 
 Each target is **met**, **missed** with its figure and cause, or **not reached**, which means that it was not measured as stated. Figures are single runs unless a count is given, and the linked entries have commits and methods.
-"One machine" has 32 vCPUs on a shared host. The final product is 39d31794, with one later fix to `import`.
+"One machine" has 32 vCPUs on a shared host. The final product is 39d31794, with one later fix to `import`. Several rows were measured only on earlier commits of 0.5.0.
 
 ## Scale
 
